@@ -1,14 +1,23 @@
-# Under Python, what a library in C has allocated escapes the freeze
+# Under Python, what a library in C had allocated escaped the freeze
 
 **Who found it.** An independent tester of the program's rules.
 
 **How it showed.** A script's own library allocated an array before `run()`, and a kernel stored in it. Nothing was refused, and the digest was wrong after a resume.
 
-**Cause.** Only a program that is linked with the runtime has its stand-ins for `malloc`.
+**Cause.** Only a program that was linked with the runtime had its stand-ins for `malloc`.
 
-**Fix, for Fortran.** An array's descriptor tells its bounds, so the arrays that a library's variables describe are frozen, with those that they lead to.
+**Fix.** A job preloads `libbellows.so`, which now has them too. They serve the script's own libraries, and not the interpreter or its packages. A block is frozen if a library's variables lead to it, or the script's do.
+The latter is how most libraries are used: `model = library.create()`. So the walk over the script's objects hands over its pointers of ctypes and cffi, the objects of its own extensions, and each integer that could be an address (`pointers.py`). The refusal has the script's name for it.
 
-**Still open** for C and C++, where a pointer tells no size. The size before a block of the C library's cannot be trusted, since a variable may still point to one that was freed and given out again. The stand-ins could serve a job, which preloads the runtime, but not a script that runs alone. That has not been tried.
-Two smaller gaps have the same effect: a single object from `new` to which no aligned pointer points, and what compiled code writes to a script's NumPy arrays beyond the first 256. Keep such state in a field.
+A script that runs alone loads the runtime too late for that. It has only one process, so its answer is the right one, and `create` or the job refuses the change. Fortran's arrays are frozen there too, since a descriptor tells its bounds.
 
-**Test.** `test_an_array_of_a_scripts_fortran_library_is_frozen` in `tests/e2e/test_strays.py`. `test_so_is_a_block_of_its_library_in_c` is expected to fail.
+**What was not done.** Reading the size before a block of the C library's would need no stand-in. But a variable may still point to one that was freed and given to the interpreter.
+A linked program's blocks are frozen even if nothing points to them. That is not done here, since a package may hold an address in any form.
+
+**A wrong guess.** That the address of `malloc` tells whose it is. Debian's Python has an entry of its own that only jumps on. Now the stand-in notes that it was called.
+
+**Cost.** A library that keeps its scratch in such a block is now refused, as it is in C. Vouch for it, if no result depends on what a call has left there.
+
+**Limits.** [The manual](../../docs/variables.md#what-is-outside-the-freeze) lists what stays outside: a block to which nothing visible points, all blocks if another allocator is preloaded, and what compiled code writes to NumPy arrays beyond the first 256.
+
+**Test.** `test_in_a_job_so_is_any_block_of_its_libraries` in `tests/e2e/test_strays.py`, the one before it and the two after.

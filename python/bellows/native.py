@@ -131,6 +131,7 @@ must_return = _bind("must_return", c_bool)
 fail = _bind("fail", None, c_char_p, library=_UNLOCKED)
 note_state = _bind("note_state", None, c_char_p, library=_UNLOCKED)
 note_object = _bind("note_object", None, c_char_p, P, ctypes.c_size_t)
+note_handle = _bind("note_handle", None, c_char_p, P, ctypes.c_size_t)
 is_vouched_for = _bind("is_vouched_for", c_bool, c_char_p)
 
 read = _bind("read", View, P, Handle, c_int)

@@ -33,7 +33,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from bellows import maps, native, read_only, tables
+from bellows import maps, native, pointers, read_only, tables
 
 ATOMS = frozenset({int, float, complex, bool, str, bytes, type(None)})
 _CONSTANT = (
@@ -133,6 +133,10 @@ def roots_of(functions: Iterable[Callable[..., Any]]) -> list[tuple[str, Any]]:
     return [("os.environ", vars(os.environ)["_data"]), *own]
 
 
+def _leads_on(value: object) -> bool:
+    return type(value) not in ATOMS or (type(value) is int and value in pointers.ADDRESSES)
+
+
 def _are_same(now: list[Any], before: list[Any]) -> bool:
     return len(now) == len(before) and all(map(operator.is_, now, before))
 
@@ -174,13 +178,16 @@ class Watch:
         ]
         self._of_loop.append(self._gauge("figures-left-open-in-pyplot", _count_artists))
         self._roots = list(roots)
+        self._pointers = pointers.Pointers(is_own_class)
         todo = collections.deque(self._roots)
         seen: dict[int, Any] = {}
         while todo:
             name, value = todo.popleft()
             if id(value) not in seen and _has_class(value):
                 seen[id(value)] = value
-                todo.extend(part for part in self._add(name, value) if type(part[1]) not in ATOMS)
+                self._pointers.note(short(name), value)
+                if type(value) is not int:
+                    todo.extend(part for part in self._add(name, value) if _leads_on(part[1]))
         self._tell_runtime()
         maps.watch(self._maps)
         if any(map(read_only.evades, seen.values())):

@@ -13,7 +13,7 @@ if(NOT BELLOWS_SANITIZE)
   add_custom_command(OUTPUT private_hdf5.c DEPENDS bellows_hdf5 ${script}
     COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM} -DOBJDUMP=${CMAKE_OBJDUMP} -DLIBRARY=${hdf5}
             -DARCHIVE=$<TARGET_FILE:bellows_hdf5> -DOUTPUT=private_hdf5.c -P ${script})
-  add_library(bellows_shared SHARED EXCLUDE_FROM_ALL main.cpp private_hdf5.c)
+  add_library(bellows_shared SHARED EXCLUDE_FROM_ALL main.cpp ../hooks/hooks.cpp private_hdf5.c)
   set_target_properties(bellows_shared PROPERTIES OUTPUT_NAME bellows LINK_DEPENDS ${exports})
   target_link_libraries(bellows_shared PRIVATE
                         -Wl,--whole-archive bellows_bindings -Wl,--no-whole-archive)

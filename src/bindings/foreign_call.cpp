@@ -49,9 +49,13 @@ void bellows_note_state(const char* variable) {
     call->serve([&] { bellows::node::refuse_change(variable); });
 }
 
-/// For the Python module alone, as is the next.
+/// For the Python module alone, as are the next two.
 extern "C" void bellows_note_object(const char* name, const void* place, size_t bytes) {
   bellows::node::note_object(name, place, bytes);
+}
+
+extern "C" void bellows_note_handle(const char* name, const void* place, size_t bytes) {
+  bellows::node::note_handle(name, place, bytes);
 }
 
 extern "C" bool bellows_is_vouched_for(const char* variable) {

@@ -9,6 +9,7 @@
 
 #include "node/before_libraries.hpp"
 #include "node/entry.hpp"
+#include "node/state/heap.hpp"
 
 // What a preloaded library needs would answer every other library's calls too, and the program may
 // bring an HDF5 of another version. So the runtime opens its own apart, and calls it through the
@@ -44,6 +45,13 @@ std::vector<std::pair<void* const*, void**>>* variables = nullptr;
   variables = new std::vector<std::pair<void* const*, void**>>;
   for (const Symbol* one = bellows_hdf5_variables; one->name != nullptr; ++one)
     variables->emplace_back(static_cast<void* const*>(find(one->name)), one->place);
+}
+
+/// Only if this library was preloaded, as it is for a job, and no allocator before it.
+[[gnu::constructor(102)]] void open_heap() {
+  void* const volatile block = std::malloc(1);
+  std::free(block);
+  if (bellows::node::heap::is_led_here) bellows::node::heap::open_for_interpreter();
 }
 
 }  // namespace

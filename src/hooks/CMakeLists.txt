@@ -1,4 +1,4 @@
-# What only a program can have, and not the shared library: a say in malloc(), locks and main().
+# A say in malloc(), locks and main(). The shared library compiles hooks.cpp too.
 bellows_layer(hooks bellows_node)
 target_link_libraries(bellows_program INTERFACE bellows_hooks)
 if(BELLOWS_SANITIZE)
@@ -20,7 +20,7 @@ endfunction()
 bellows_foreign_sections(data
   ".data .data.[!r]* .data.r[!e]* .data.re[!l]* .data.rel .data.rel.[!r]* .data.rel.r[!o]*")
 bellows_foreign_sections(zeros ".bss .bss.* COMMON")
-# All but .tdata.kept: see hooks.cpp.
+# All but .tdata.kept: see program_start.cpp.
 bellows_foreign_sections(thread_data ".tdata .tdata.[!k]*")
 bellows_foreign_sections(thread_zeros ".tbss .tbss.*")
 

@@ -1,6 +1,6 @@
 // Stand-ins for calls of the C and C++ libraries, through which the freeze learns what the program
-// allocates, where its locks are, and where main() begins. They are weak, so a sanitizer or an
-// allocator that is linked into the program takes their place.
+// allocates, and where its locks are. They are weak, so a sanitizer or an allocator that is linked
+// into the program takes their place. An interpreter has them from libbellows.so.
 
 #include <linux/futex.h>
 #include <malloc.h>
@@ -9,7 +9,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstdarg>
 #include <cstddef>
@@ -32,7 +31,6 @@ namespace bellows::node {
 // A shared library that is linked with a program's flags gets this file too. It must not bring in
 // the runtime, and there it only passes calls on.
 // NOLINTBEGIN(readability-redundant-declaration)
-[[gnu::weak]] void begin_main(const void* top);
 [[gnu::weak]] void note_lock(const void* place, std::size_t bytes);
 [[gnu::weak]] void note_futex(const void* place);
 namespace heap {
@@ -46,42 +44,7 @@ namespace heap {
 }  // namespace heap
 // NOLINTEND(readability-redundant-declaration)
 
-namespace {
-
-using Main = int(int, char**, char**);
-
-/// The linker script inserts a section after .tdata, which lld allows only if that is not empty.
-[[gnu::section(".tdata.kept"), gnu::used, gnu::retain]] thread_local char filling = 1;
-/// That section must begin with something other than zeros, or GNU ld lays it over .tbss.
-[[gnu::used, gnu::retain]] thread_local char own_filling = 1;
-/// Makes that section of the script's writable, as its neighbours are.
-[[gnu::section("bellows_gap"), gnu::used]] char gap = 1;
-
-/// Addresses that constructors have left there would pass for pointers in the frame of main().
-[[gnu::noinline]] void wipe_stack() {
-  std::array<char, 1 << 16> stack;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  explicit_bzero(stack.data(), stack.size());
-}
-
-Main* programs_main = nullptr;
-
-int enter_main(int argc, char** argv, char** environment) {
-  if (begin_main != nullptr) begin_main(__builtin_frame_address(0));
-  wipe_stack();
-  // No tail call, which would put the frame of main() above that address.
-  const volatile int status = programs_main(argc, argv, environment);
-  return status;
-}
-
-}  // namespace
-
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
-
-BELLOWS_STANDS_IN(__libc_start_main, int, Main* main, int argc, char** argv, void* init, void* fini,
-                  void* loaders_fini, void* stack_end) {
-  programs_main = main;
-  return next___libc_start_main()(enter_main, argc, argv, init, fini, loaders_fini, stack_end);
-}
 
 // A sanitizer makes these calls before it is ready to run code that was compiled for it.
 #ifndef BELLOWS_SANITIZED
@@ -170,6 +133,7 @@ BELLOWS_STANDS_IN(free, void, void* block) {
 // dlsym() frees the message of an earlier failure, so free() must be found before there is one.
 BELLOWS_STANDS_IN(malloc, void*, std::size_t bytes) {
   BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
+  if (!heap::is_led_here.load(std::memory_order_relaxed)) heap::is_led_here = true;
   next_free();
   return next_malloc()(bytes);
 }

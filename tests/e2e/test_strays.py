@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program
-from harness.known import still_open
 from test_hidden_state import REFUSAL, TILE, alone, assert_is_refused_alone, digest_alone
 
 JEMALLOC = Path("/usr/lib/x86_64-linux-gnu/libjemalloc.so.2")
@@ -96,12 +95,31 @@ def test_an_array_of_a_scripts_fortran_library_is_frozen():
     assert_is_refused_alone([*script("fortran"), BIN / "libstray_library.so"], "'depths'")
 
 
-@still_open("memory-that-still-escapes-the-freeze.md")
-def test_so_is_a_block_of_its_library_in_c():
-    run = alone([*script("c"), BIN / "libstray_block.so"])
-    assert run.returncode == 0 or REFUSAL in run.stderr, run.stderr
-    if run.returncode == 0:
-        pytest.fail("the change was not refused")
+@pytest.mark.parametrize(
+    "way, library, name",
+    [
+        ("fortran", "libstray_library.so", "'depths'"),
+        ("c", "libstray_block.so", "'depths'"),
+        ("handle", "libstray_block.so", "'models'"),
+        ("address", "libstray_block.so", "'models'"),
+    ],
+)
+def test_in_a_job_so_is_any_block_of_its_libraries(job, way, library, name):
+    run = job.attempt("run", "--", *script(way), BIN / library, nodes=1, tile=TILE)
+    assert run.returncode != 0 and f"memory that belongs to {name}" in run.stdout + run.stderr
+
+
+def test_such_a_block_may_be_read(job):
+    command = [*script("reads-c"), BIN / "libstray_block.so"]
+    job.run(1, command, threads=3, tile=TILE)
+    assert job.digest() == digest_alone(command)
+
+
+def test_or_vouched_for_by_the_scripts_name_for_it(job):
+    command = [*script("handle"), BIN / "libstray_block.so"]
+    job.command("create", "--unchecked", "models", "--", *command, nodes=1, tile=TILE)
+    job.run(1)
+    assert job.digest() == digest_alone(command)
 
 
 def test_a_loop_that_no_witness_can_repeat_must_seed_what_it_draws_from():

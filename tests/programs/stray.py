@@ -23,9 +23,17 @@ if way == "archive":
     archive = np.load(io.BytesIO(packed.getvalue()))
 if way == "own-hdf5":
     assert not hasattr(ctypes.CDLL(None), "H5open"), "every library would call the runtime's HDF5"
-if way in ("c", "fortran"):
+if way in ("c", "fortran", "handle", "address", "reads-c"):
     library = ctypes.CDLL(sys.argv[2])
     library.set_up()
+if way in ("handle", "address", "reads-c"):
+    library.use_and_free()
+    library.make_model.restype = (
+        ctypes.POINTER(ctypes.c_int) if way == "handle" else ctypes.c_void_p
+    )
+    library.store_in.argtypes = library.read_from.argtypes = [ctypes.c_void_p]
+    library.read_from.restype = ctypes.c_double
+    models = [library.make_model()]
 if way == "spline":
     from scipy.interpolate import CubicSpline
 
@@ -60,6 +68,10 @@ def add(tile):
         ctypes.memset(snow.ctypes.data + 16000, 1, 8)
     if way in ("c", "fortran") and tile.step == 20:
         library.store()
+    if way in ("handle", "address") and tile.step == 20:
+        library.store_in(models[0])
+    if way == "reads-c":
+        tile.write(u)[...] += library.read_from(models[0]) + np.full(100, tile.step).sum()
     if way == "seeks":
         mapped.seek(tile.box.lower[0] + tile.step)
         time.sleep(0.001)

@@ -172,6 +172,12 @@ void note_object(const std::string& name, const void* place, std::size_t bytes) 
       {Variable::Kind::kObject, name, address_of(place), address_of(place) + bytes});
 }
 
+void note_handle(const std::string& name, const void* place, std::size_t bytes) {
+  if (!heap::was_opened()) return;
+  note_object(name, place, bytes);
+  lent_objects().back().kind = Variable::Kind::kHandle;
+}
+
 // A word in capitals is most likely also meant for the environment.
 std::vector<std::string> words_for_variables(std::span<const std::string> unchecked) {
   std::vector<std::string> words;

@@ -44,6 +44,8 @@ void refuse_change(const std::string& variable);
 bool is_vouched_for(const std::string& variable);
 /// Before run(). An interpreter has an object of that name, whose bytes, if any, are to be frozen.
 void note_object(const std::string& name, const void* place, std::size_t bytes);
+/// Likewise, but those bytes may change, and the blocks that they point to are to be frozen.
+void note_handle(const std::string& name, const void* place, std::size_t bytes);
 
 /// Those of these words that say no kind, and name a variable of the program's. Within run().
 std::vector<std::string> words_for_variables(std::span<const std::string> unchecked);

@@ -70,6 +70,7 @@ constinit std::atomic<std::size_t> segment_count = 0;
 constinit std::map<Address, Address>* listed = nullptr;
 constinit std::vector<Block>* given_stacks = nullptr;
 constinit std::atomic<bool> is_listing = false;
+constinit bool is_under_interpreter = false;
 constinit thread_local bool is_on_main = false;
 
 Address base_of(std::size_t zone) {
@@ -84,6 +85,7 @@ std::size_t zone_of(Address address) {
 Code code_of_module(const char* path) {
   const auto has = [&](const char* part) { return std::strstr(path, part) != nullptr; };
   if (is_sanitizer(path)) return Code::kAllocator;
+  if (is_under_interpreter && *path == '\0') return Code::kOther;
   if (!is_foreign_library(path)) return Code::kProgram;
   if (has("libgfortran")) return Code::kFortran;
   return has("libstdc++") || has("libfftw") ? Code::kHelper : Code::kOther;
@@ -176,11 +178,16 @@ void open() {
   const auto unlock = [] { lock.unlock(), lock_of_mappings.unlock(); };
   pthread_atfork([] { lock_of_mappings.lock(), lock.lock(); }, unlock, unlock);
   serves = !has_sanitizer();
-  is_on_main = true;
+  is_on_main = !is_under_interpreter;
   listed = new std::map<Address, Address>;
   if (serves) return;
   is_listing = true;
   __sanitizer_install_malloc_and_free_hooks(list_block, unlist_block);
+}
+
+void open_for_interpreter() {
+  is_under_interpreter = true;
+  open();
 }
 
 void close() {
@@ -266,7 +273,7 @@ bool has_sanitizer() {
 }
 
 bool is_displaced() {
-  return listed != nullptr && !has_sanitizer() &&
+  return listed != nullptr && !has_sanitizer() && !is_under_interpreter &&
          code_at(reinterpret_cast<Address>(&malloc)) != Code::kAllocator;
 }
 

@@ -39,8 +39,15 @@ inline bool is_by_fortran(Address address) {
   return (address - kFirstZone) / (kSizes * kZoneBytes) == 1;
 }
 
+/// Whether a call of malloc() has come to the stand-in. Its address would not tell, since a program
+/// may have an entry of its own that only jumps on.
+inline std::atomic<bool> is_led_here = false;
+
 /// From before the libraries' constructors until run().
 void open();
+/// In its place. It serves only the program's own libraries, and takes no block for a stray, since
+/// the interpreter may hold its address in any form.
+void open_for_interpreter();
 /// It gives the pages of freed blocks back to the system.
 void close();
 /// True meanwhile, unless there is a sanitizer.
@@ -57,7 +64,7 @@ void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const vo
 /// Whether the program has a malloc() of its own, of whose blocks nothing is known.
 bool is_displaced();
 bool has_sanitizer();
-/// Only in a program that is linked with the runtime.
+/// Not in a script that runs alone, which loads the runtime too late.
 bool was_opened();
 
 struct Block {

@@ -103,7 +103,8 @@ class Search {
     }
   }
 
-  /// Under an interpreter malloc() has no stand-in, but Fortran's arrays tell their own bounds.
+  /// In a script that runs alone malloc() has no stand-in, but Fortran's arrays tell their own
+  /// bounds.
   void add_array(std::optional<Range> array, Address owner) {
     const auto holds_it = [&](const Mapping& one) {
       return one.rights.starts_with("rw") && one.begin <= array->begin && array->end <= one.end;
@@ -236,7 +237,11 @@ ProgramMemory::ProgramMemory(const grid::Definition& definition, Address frame, 
   std::ranges::copy_if(frozen_, std::back_inserter(thread_locals_), &Variable::is_thread_local);
   frozen_.insert(frozen_.end(), frames.begin(), frames.end());
   refuse_values_of_main();
-  frozen_.insert(frozen_.end(), lent_objects().begin(), lent_objects().end());
+  for (const Variable& one : lent_objects()) {
+    const bool is_free =
+        one.kind == Variable::Kind::kHandle && is_object_vouched_for(one.name, unchecked);
+    (is_free ? vouched_ : frozen_).push_back(one);
+  }
   if (heap::is_displaced() && !trusts_blocks_) throw Error("{}", explain_own_allocator());
 }
 
@@ -261,6 +266,7 @@ std::vector<Range> ProgramMemory::find_ranges() const {
   for (const Variable& one : frozen_) {
     const bool is_object = one.kind == Variable::Kind::kObject;
     if (!is_object) search.follow(one);
+    if (one.kind == Variable::Kind::kHandle) continue;
     search.found.push_back({.begin = one.begin,
                             .end = one.end,
                             .is_scratch = one.kind == Variable::Kind::kScratch,
@@ -282,7 +288,8 @@ std::set<Address> ProgramMemory::find_edges() const {
     return std::array{one.begin & -kPageBytes, (one.end - 1) & -kPageBytes};
   };
   for (const Variable& one : frozen_) {
-    if (one.is_thread_local() || one.begin >= one.end || one.kind == Variable::Kind::kObject)
+    if (one.is_thread_local() || one.begin >= one.end || one.kind == Variable::Kind::kObject ||
+        one.kind == Variable::Kind::kHandle)
       continue;
     for (const Address page : ends_of(one)) edges.insert(page);
   }

@@ -18,6 +18,7 @@ struct Variable {
     kCaptured,   ///< By one of the program's functions.
     kBlock,      ///< Of the heap, to which no variable is known to point.
     kObject,     ///< An interpreter's.
+    kHandle,     ///< One of those that may point to blocks. Its own bytes are not frozen.
     kUnchecked,  ///< By the word of the source.
     kScratch,    ///< The compiler's, which holds something only within one statement.
   };

@@ -25,7 +25,8 @@ constexpr auto kWaivers = std::to_array<std::string_view>(
 std::size_t count_called(std::string_view name, std::span<const Variable> all) {
   std::map<std::string, std::map<std::string, std::set<Address>>> places;
   for (const Variable& one : all) {
-    if (!one.is_guard && one.kind != Variable::Kind::kObject && is_called(one, name))
+    const bool is_lent = one.kind == Variable::Kind::kObject || one.kind == Variable::Kind::kHandle;
+    if (!one.is_guard && !is_lent && is_called(one, name))
       places[one.symbol][one.library].insert(one.kind == Variable::Kind::kOfMain ? 0 : one.begin);
   }
   std::size_t count = 0;
