@@ -92,7 +92,7 @@ def test_a_python_loop_is_stopped_whatever_else_it_does(job, squirrel_py, habit)
     assert run.returncode == 1 and REFUSAL in run.stderr and "'flags'" in run.stderr
 
 
-@pytest.mark.parametrize("habit", "nothing save thread proc".split())
+@pytest.mark.parametrize("habit", "nothing save savez savetxt h5py thread proc".split())
 def test_so_it_is_by_the_witness_if_its_state_is_vouched_for(job, squirrel_py, habit):
     assert VERDICT in alone([*squirrel_py, habit], BELLOWS_UNCHECKED="flags").stderr
     job.run(1, [*squirrel_py, habit], tile=TILE, unchecked="flags")

@@ -78,6 +78,11 @@ def test_padding_in_c_is_cleared_and_values_are_not():
     assert len({digest_alone(program("padded-c", litter, 5, "other")) for litter in (0, 255)}) == 2
 
 
+@pytest.mark.skipif(not (BIN / "padded-c-19").exists(), reason="needs clang-19")
+def test_clang_clears_the_same_bits_as_gcc():
+    assert digest_alone(program("padded-c-19", 255, 7)) == digest_alone(program("padded-c", 0, 7))
+
+
 @pytest.mark.parametrize(
     "way, words", [("plugin", "'count.calls'"), ("pointer", "'snow'"), ("reads-on", "'mapped'")]
 )

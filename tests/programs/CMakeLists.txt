@@ -102,6 +102,16 @@ if(NOT BELLOWS_SANITIZE)
   foreach(program borrower borrower-omp stray padded-c)
     target_link_libraries(${program} PRIVATE Bellows::bellows)
   endforeach()
+  find_program(CLANG_FOR_C clang-19)
+  if(CLANG_FOR_C)
+    add_custom_command(OUTPUT padded_by_clang.o
+      COMMAND ${CLANG_FOR_C} -std=c11 -O2 -fPIC -Wall -Wextra -Wpedantic -Werror -c -o padded_by_clang.o
+              -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/padded.c
+      DEPENDS padded.c ${PROJECT_SOURCE_DIR}/include/bellows/detail/c_padding.h)
+    add_executable(padded-c-19 padded_by_clang.o)
+    set_target_properties(padded-c-19 PROPERTIES LINKER_LANGUAGE CXX)
+    target_link_libraries(padded-c-19 PRIVATE Bellows::bellows)
+  endif()
   find_package(HDF5 REQUIRED COMPONENTS C)
   add_executable(borrower-hdf5 borrower.cpp)
   target_compile_definitions(borrower-hdf5 PRIVATE WITH_HDF5)

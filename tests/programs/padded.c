@@ -8,6 +8,15 @@ typedef struct {
   bool is_hot;
   double heat;
   unsigned stage : 3;
+  union {
+    char sign;
+    float weight;
+  };
+  struct {
+    short count;
+    const char* name;
+  } inner;
+  double marks[2];
 } Record;
 
 static bellows_field items;
@@ -19,6 +28,8 @@ static void fill(void* to, double heat) {
   Record record;
   memset(&record, litter, sizeof record);
   record.is_hot = true, record.heat = heat, record.stage = stage & 7;
+  record.weight = -0.1f, record.inner.count = -2, record.inner.name = NULL;
+  record.marks[0] = record.marks[1] = -0.1;
   memcpy(to, &record, sizeof record);
 }
 

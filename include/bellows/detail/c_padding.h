@@ -1,6 +1,6 @@
 /* Part of bellows.h. A copy of a struct brings stray bytes in its padding, which must not be
  * hashed. C passes only a size. But if that is written `sizeof(T)`, the preprocessor can find T,
- * and GCC knows its padding. See journal/bugs/padding-in-c-is-hashed.md. */
+ * and the compiler knows its padding. See journal/bugs/padding-in-c-is-hashed.md. */
 #ifndef BELLOWS_DETAIL_C_PADDING_H
 #define BELLOWS_DETAIL_C_PADDING_H
 /* NOLINTBEGIN: this is C. */
@@ -10,8 +10,27 @@
 void bellows_note_padding(bellows_program* program, const bellows_field* list, const void* mask,
                           size_t bytes);
 
-#if !defined(__cplusplus) && !defined(__clang__) && defined(__GNUC__) && __GNUC__ >= 11
+/* For clang. The search changes `record`, which is printed after each change. It ends by leaving
+ * the mask there. */
+typedef struct bellows_padding_search bellows_padding_search;
+bellows_padding_search* bellows_begin_padding_search(void* record, size_t bytes);
+void bellows_print_member(bellows_padding_search* search, const char* format, ...);
+bool bellows_go_on_with_padding_search(bellows_padding_search* search);
+
+#if !defined(__cplusplus) && defined(__GNUC__) && \
+    (defined(__clang__) ? __clang_major__ >= 15 : __GNUC__ >= 11)
 #pragma GCC system_header
+
+#ifdef __clang__
+#define BELLOWS_MAKE_MASK(mask)                                                                     \
+  bellows_padding_search* const bellows_search_ = bellows_begin_padding_search(mask, sizeof *mask); \
+  do __builtin_dump_struct(mask, bellows_print_member, bellows_search_);                            \
+  while (bellows_go_on_with_padding_search(bellows_search_))
+#else
+#define BELLOWS_MAKE_MASK(mask) \
+  __builtin_memset(mask, 0xff, sizeof *mask); \
+  __builtin_clear_padding(mask)
+#endif
 
 #define BELLOWS_SECOND_OF(first, second, ...) second
 #define BELLOWS_SECOND(...) BELLOWS_SECOND_OF(__VA_ARGS__, ~)
@@ -30,14 +49,15 @@ void bellows_note_padding(bellows_program* program, const bellows_field* list, c
 #define BELLOWS_NOTE_PADDING(program, list, ...)                                   \
   struct {                                                                         \
     BELLOWS_WHOLE_TYPE(__VA_ARGS__) value;                                         \
-  }* const bellows_mask_ =                                                         \
-      __builtin_aligned_alloc(__alignof__(*bellows_mask_), sizeof *bellows_mask_); \
-  if (bellows_mask_ && sizeof *bellows_mask_ > 1) {                                \
-    __builtin_memset(bellows_mask_, 0xff, sizeof *bellows_mask_);                  \
-    __builtin_clear_padding(bellows_mask_);                                        \
+  }* bellows_mask_; \
+  const size_t bellows_slack_ = __alignof__(*bellows_mask_) - 1; \
+  char* const bellows_room_ = __builtin_malloc(sizeof *bellows_mask_ + bellows_slack_); \
+  if (bellows_room_ && sizeof *bellows_mask_ > 1) { \
+    bellows_mask_ = (void*)(bellows_room_ + (-(uintptr_t)bellows_room_ & bellows_slack_)); \
+    BELLOWS_MAKE_MASK(bellows_mask_); \
     bellows_note_padding(program, list, bellows_mask_, sizeof *bellows_mask_);     \
   }                                                                                \
-  __builtin_free(bellows_mask_)
+  __builtin_free(bellows_room_)
 
 #define bellows_add_globals(program, ...)                                          \
   __extension__({                                                                  \

@@ -27,8 +27,16 @@ namespace {
 /// Of a file that is written into memory. The copy ends at more.
 constexpr rlim_t kMostFileBytes = rlim_t{256} << 20;
 
+/// One that the copy has written. HDF5 and NumPy's savetxt() ask after it by its name.
+struct Draft {
+  std::size_t name_hash = 0;
+  long descriptor = -1;  ///< Negative if the original's may hold something else.
+};
+
 struct State {
   Sight sight;
+  std::array<Draft, 16> drafts;  ///< The latest.
+  std::size_t drafts_made = 0;
   std::bitset<1024> lost_inputs;
 };
 [[BELLOWS_OWN_DATA]] State own;
@@ -95,13 +103,34 @@ void look_at(const char* path) {
   if (file ? !is_as_it_was(path, *file) : has_folder_changed(path)) fence::end_process();
 }
 
+Draft* find_draft(const char* path) {
+  if (path == nullptr || own.drafts_made == 0 || !is_draft(path)) return nullptr;
+  const auto found = std::ranges::find(own.drafts, std::hash<std::string_view>()(path), &Draft::name_hash);
+  return found != own.drafts.end() ? &*found : nullptr;
+}
+
+/// A name that is opened again may be that of the same draft, or of a new one.
+long note_draft(const char* path, greg_t flags, long descriptor) {
+  Draft* draft = find_draft(path);
+  const bool is_known = draft == nullptr || (flags & O_TRUNC) != 0;
+  if (draft == nullptr) draft = &own.drafts[own.drafts_made++ % own.drafts.size()];
+  if (draft->descriptor >= 0) syscall(SYS_close, draft->descriptor, 0L, 0L, 0L, 0L, fence::pass_with_flags(0));
+  *draft = {std::hash<std::string_view>()(path), is_known ? syscall(SYS_dup, descriptor) : -1};
+  return descriptor;
+}
+
 /// For one of kAskingCalls, or lseek().
 long ask(int call, const greg_t* all) {
+  if (const Draft* draft = call == SYS_newfstatat ? find_draft(text_at(all[REG_RSI])) : nullptr) {
+    if (draft->descriptor < 0) fence::end_process();
+    return outcome_of(syscall(SYS_fstat, draft->descriptor, all[REG_RDX]));
+  }
   const bool has_descriptor = call != SYS_access && call != SYS_getcwd;
   const auto descriptor = static_cast<int>(all[REG_RDI]);
-  if (has_descriptor && descriptor >= 0 && own.lost_inputs[descriptor % own.lost_inputs.size()])
-    fence::end_process();
-  if (has_descriptor && descriptor > STDERR_FILENO && !own.sight.may_measure) fence::end_process();
+  if (is_wary() && has_descriptor && descriptor >= 0) {
+    if (own.lost_inputs[descriptor % own.lost_inputs.size()]) fence::end_process();
+    if (descriptor > STDERR_FILENO && !own.sight.may_measure) fence::end_process();
+  }
   if (call != SYS_lseek && call != SYS_getcwd)
     look_at(text_at(all[has_descriptor ? REG_RSI : REG_RDI]));
   return outcome_of(
@@ -116,7 +145,7 @@ long open_to_write(const char* path, greg_t flags) {
   } else if ((flags & O_CREAT) == 0) {
     return -ENOENT;
   } else if ((flags & O_ACCMODE) == O_RDWR || own.sight.may_measure) {  // It may ask for the size.
-    return outcome_of(syscall(SYS_memfd_create, "draft", 0));
+    return note_draft(path, flags, outcome_of(syscall(SYS_memfd_create, "draft", 0)));
   }
   return syscall(SYS_dup, STDERR_FILENO);
 }
@@ -232,7 +261,7 @@ void answer_trapped_calls(const Sight& sight) {
   own.sight = sight;
   const rlimit size{kMostFileBytes, kMostFileBytes};
   setrlimit(RLIMIT_FSIZE, &size);
-  fence::divert(on_trapped_call);
+  fence::divert(on_trapped_call, SA_NODEFER);  // To judge a call, the fence asks after files.
 }
 
 }  // namespace bellows::node::faked_world
