@@ -82,7 +82,7 @@ Every program that they ran is refused, or still runs and is held to the same re
 | `test_loop_state`: `WRONG` | Refused by the freeze. With `--unchecked store` they still try the witness, as before |
 | `test_loop_state`: a cache, a static string or timer | Refused. The last two run when vouched for |
 | `test_loop_state`: streams' formats, commands, and files of the loop's own | `WITH_FILES`, there: refused, with no file changed. `beside-a-log`, `beside-a-dump` and `log-and-timing` now use `append` and `replace` |
-| `test_loop_state`: the Python loop | Refused by the freeze, whatever else it does. With its cache vouched for, the witness sees it beside `np.save`, threads and `/proc`, but not beside `savez`, `savetxt` and h5py, whose drafts no copy can read back |
+| `test_loop_state`: the Python loop | Refused by the freeze, whatever else it does. With its cache vouched for, the witness sees it beside [dumps](bugs/a-dump-hid-a-librarys-state.md), threads and `/proc` |
 | `test_missed_mistakes`: three expected failures | `flag-on-heap` and `many-flags` in `LATCHES`; the Python loop; `static-timer` |
 | `test_like_one_process`: thread-local scratch and constants | Refused at `create`, there |
 | `test_slips`: variables of the loop | The same programs, with the freeze's words. The count that nothing watches now lies outside the freeze |

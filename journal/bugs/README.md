@@ -63,6 +63,7 @@ Nothing is lost.
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A change that a kernel put back reached other threads](a-change-that-was-put-back-reached-other-threads.md), if its page cannot be protected.
+- [A loop that forks or uses the network can heed a library's state unseen](a-dump-hid-a-librarys-state.md). A dump hid that too.
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.

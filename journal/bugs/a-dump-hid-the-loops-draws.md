@@ -6,6 +6,6 @@
 
 **Cause.** No copy can repeat such an iteration, and no verdict acquitted.
 
-**Fix.** The C library's generators already had stand-ins that count. A loop that draws, and has never seeded, now needs a copy that agrees. One that seeds is trusted as before. Other state of libraries beside such a deed stays [outside the freeze](../../docs/variables.md#what-is-outside-the-freeze), and so does `rand()` in a script that runs alone.
+**Fix.** The C library's generators already had stand-ins that count. A loop that draws, and has never seeded, now needs a copy that agrees. One that seeds is trusted as before. Other state of libraries has [a page of its own](a-dump-hid-a-librarys-state.md). In a script that runs alone, `rand()` is like that.
 
 **Test.** `test_a_loop_that_no_witness_can_repeat_must_seed_what_it_draws_from` in `tests/e2e/test_strays.py`.

@@ -12,5 +12,6 @@ If it will not, a phase that writes the class is called only on whole tiles, so 
 **Cost.** Such a phase is not skewed.
 
 **Still open.** A NaN keeps its sign in a class that the compiler will not print, such as one with private members, a union or a pointer. So the digest can differ between builds. Use a plain struct.
+clang++ 15 can list private members, but g++ cannot, and to clear the sign under one alone would make two builds differ for certain. The registers in which a small class is passed tell reals from integers, but not one `double` from two `float`s. Neither was built.
 
 **Tests.** `NormalForm.*`, and `test_the_sign_of_a_nan_in_a_class_is_cleared` in `tests/e2e/test_skewing.py`. `test_the_sign_of_a_nan_in_a_private_member_is_cleared` is expected to fail.

@@ -3,6 +3,7 @@
 // See bellows/detail/c_padding.h.
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <cstdarg>
 #include <cstddef>
@@ -19,6 +20,10 @@ namespace {
 /// With any one bit flipped it makes no real a denormal, which a processor may take for zero.
 constexpr std::byte kFilling{0x3f};
 constexpr std::size_t kBytesOfLongDouble = 10;
+constexpr auto kFormsOfInts =
+    std::to_array<std::string_view>({"%d", "%u", "%hd", "%hu", "%hhd", "%hhu"});
+constexpr auto kFormsOfWords = std::to_array<std::string_view>(
+    {"%ld", "%lu", "%lld", "%llu", "%zd", "%zu", "%td", "%jd", "%ju", "%p", "%s", "%.32s"});
 
 template <class Value>
 void append(std::string& text, Value value, std::size_t bytes = sizeof(Value)) {
@@ -56,11 +61,11 @@ void bellows_print_member(bellows_padding_search* search, const char* format, ..
       append(search->printed, va_arg(rest, long double), kBytesOfLongDouble);
     } else if (form == "%f") {
       append(search->printed, va_arg(rest, double));
-    } else if (form.find_first_of("lzsp") != form.npos) {
+    } else if (std::ranges::count(kFormsOfWords, form) > 0) {
       append(search->printed, va_arg(rest, std::size_t));
-    } else if (form.ends_with('d') || form.ends_with('u')) {
+    } else if (std::ranges::count(kFormsOfInts, form) > 0) {
       append(search->printed, va_arg(rest, int));
-    } else {
+    } else {  // Such as a vector. It does not tell where it lies.
       search->end = 0;
       break;
     }

@@ -36,6 +36,7 @@ namespace bellows::node {
 namespace heap {
 [[gnu::weak]] void* allocate(std::size_t bytes, std::size_t alignment, const void* caller,
                              bool is_object);
+[[gnu::weak]] bool may_serve(const void* caller);
 [[gnu::weak]] void release(void* block);
 [[gnu::weak]] std::size_t size_of(const void* block);
 [[gnu::weak]] void note_mapping(const void* place, std::size_t bytes, bool is_mapped,
@@ -63,7 +64,7 @@ thread_local bool is_for_array = false;
 void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller,
                 bool is_object = false) {
   const bool is_served = heap::serves.load(std::memory_order_relaxed) && heap::allocate != nullptr;
-  return is_served && !is_in_new && std::has_single_bit(alignment)
+  return is_served && heap::may_serve(caller) && !is_in_new && std::has_single_bit(alignment)
              ? heap::allocate(bytes, alignment, caller, is_object)
              : nullptr;
 }

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program
+from harness.known import still_open
 from test_hidden_state import REFUSAL, TILE, alone, assert_is_refused_alone, digest_alone
 
 PROGRAMS = Path(__file__).parents[1] / "programs"
@@ -98,6 +99,20 @@ def test_so_it_is_by_the_witness_if_its_state_is_vouched_for(job, squirrel_py, h
     job.run(1, [*squirrel_py, habit], tile=TILE, unchecked="flags")
     assert job.runner.wait() == 1
     assert VERDICT in job.events.wait("failed")["why"]
+
+
+@still_open("a-dump-hid-a-librarys-state.md")
+def test_and_beside_a_fork(squirrel_py):
+    run = alone([*squirrel_py, "fork"], BELLOWS_UNCHECKED="flags")
+    assert run.returncode == 0 or VERDICT in run.stderr, run.stderr
+    if run.returncode == 0:
+        pytest.fail("the witness has given no verdict")
+
+
+@pytest.mark.parametrize("habit", ["size", "growth"])
+def test_a_loop_may_heed_the_size_of_its_draft(squirrel_py, habit):
+    """It ends before its flag is set."""
+    assert digest_alone([*squirrel_py, habit, "4"]) == digest_alone([*squirrel_py, "nothing", "4"])
 
 
 @pytest.mark.parametrize("way", ["emitted-count", "count-at-the-top"])

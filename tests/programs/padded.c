@@ -57,6 +57,7 @@ int main(int count, char** words) {
     fill(bellows_add_globals(program, sizeof(Record)), 0);
   }
   items = bellows_add_list(program, "items", BELLOWS_BYTE, sizeof(Record));
+  bellows_add_list(program, "spare", BELLOWS_BYTE, sizeof(double[count / 8 + 1]));
   add = bellows_add_phase(program, "add", store, NULL);
   bellows_uses(program, add, BELLOWS_UPDATES, items);
   return bellows_run(program, iterate, NULL);

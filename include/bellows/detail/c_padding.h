@@ -22,12 +22,13 @@ bool bellows_go_on_with_padding_search(bellows_padding_search* search);
 #pragma GCC system_header
 
 #ifdef __clang__
-#define BELLOWS_MAKE_MASK(mask)                                                                     \
-  bellows_padding_search* const bellows_search_ = bellows_begin_padding_search(mask, sizeof *mask); \
-  do __builtin_dump_struct(mask, bellows_print_member, bellows_search_);                            \
+#define BELLOWS_MAKE_MASK(mask)                                          \
+  bellows_padding_search* const bellows_search_ =                        \
+      bellows_begin_padding_search(mask, sizeof *mask);                  \
+  do __builtin_dump_struct(mask, bellows_print_member, bellows_search_); \
   while (bellows_go_on_with_padding_search(bellows_search_))
 #else
-#define BELLOWS_MAKE_MASK(mask) \
+#define BELLOWS_MAKE_MASK(mask)               \
   __builtin_memset(mask, 0xff, sizeof *mask); \
   __builtin_clear_padding(mask)
 #endif
@@ -37,26 +38,27 @@ bool bellows_go_on_with_padding_search(bellows_padding_search* search);
 #define BELLOWS_IF_BRACKET(...) ~, BELLOWS_NO_TYPE,
 #define BELLOWS_NO_TYPE(...) char
 #define BELLOWS_IF_sizeof(...) ~, __typeof__(__VA_ARGS__),
-#define BELLOWS_UNLESS_FOLLOWED(first, type, rest, ...) \
-  __typeof__(*__builtin_choose_expr(sizeof #rest == 1, (type*)0, (char*)0))
+#define BELLOWS_UNLESS_FOLLOWED(first, type, rest, ...)                                      \
+  __typeof__(*__builtin_choose_expr(sizeof #rest == 1 && __builtin_constant_p(sizeof(type)), \
+                                    (type*)0, (char*)0))
 #define BELLOWS_TYPE_AMONG(...) BELLOWS_UNLESS_FOLLOWED(__VA_ARGS__, char, ~, ~)
 #define BELLOWS_PASTED_TYPE(...) BELLOWS_TYPE_AMONG(BELLOWS_IF_##__VA_ARGS__)
-/* The T of an expression that is just `sizeof(T)`, or else char. */
+/* The T of an expression that is just `sizeof(T)`, and a constant; or else char. */
 #define BELLOWS_WHOLE_TYPE(...) \
   BELLOWS_SECOND(BELLOWS_IF_BRACKET __VA_ARGS__, BELLOWS_PASTED_TYPE)(__VA_ARGS__)
 
 /* The struct around it drops a `const`. */
-#define BELLOWS_NOTE_PADDING(program, list, ...)                                   \
-  struct {                                                                         \
-    BELLOWS_WHOLE_TYPE(__VA_ARGS__) value;                                         \
-  }* bellows_mask_; \
-  const size_t bellows_slack_ = __alignof__(*bellows_mask_) - 1; \
-  char* const bellows_room_ = __builtin_malloc(sizeof *bellows_mask_ + bellows_slack_); \
-  if (bellows_room_ && sizeof *bellows_mask_ > 1) { \
+#define BELLOWS_NOTE_PADDING(program, list, ...)                                           \
+  struct {                                                                                 \
+    BELLOWS_WHOLE_TYPE(__VA_ARGS__) value;                                                 \
+  }* bellows_mask_;                                                                        \
+  const size_t bellows_slack_ = __alignof__(*bellows_mask_) - 1;                           \
+  char* const bellows_room_ = __builtin_malloc(sizeof *bellows_mask_ + bellows_slack_);    \
+  if (bellows_room_ && sizeof *bellows_mask_ > 1) {                                        \
     bellows_mask_ = (void*)(bellows_room_ + (-(uintptr_t)bellows_room_ & bellows_slack_)); \
-    BELLOWS_MAKE_MASK(bellows_mask_); \
-    bellows_note_padding(program, list, bellows_mask_, sizeof *bellows_mask_);     \
-  }                                                                                \
+    BELLOWS_MAKE_MASK(bellows_mask_);                                                      \
+    bellows_note_padding(program, list, bellows_mask_, sizeof *bellows_mask_);             \
+  }                                                                                        \
   __builtin_free(bellows_room_)
 
 #define bellows_add_globals(program, ...)                                          \

@@ -105,7 +105,8 @@ void look_at(const char* path) {
 
 Draft* find_draft(const char* path) {
   if (path == nullptr || own.drafts_made == 0 || !is_draft(path)) return nullptr;
-  const auto found = std::ranges::find(own.drafts, std::hash<std::string_view>()(path), &Draft::name_hash);
+  const auto found =
+      std::ranges::find(own.drafts, std::hash<std::string_view>()(path), &Draft::name_hash);
   return found != own.drafts.end() ? &*found : nullptr;
 }
 
@@ -114,7 +115,8 @@ long note_draft(const char* path, greg_t flags, long descriptor) {
   Draft* draft = find_draft(path);
   const bool is_known = draft == nullptr || (flags & O_TRUNC) != 0;
   if (draft == nullptr) draft = &own.drafts[own.drafts_made++ % own.drafts.size()];
-  if (draft->descriptor >= 0) syscall(SYS_close, draft->descriptor, 0L, 0L, 0L, 0L, fence::pass_with_flags(0));
+  if (draft->descriptor >= 0)
+    syscall(SYS_close, draft->descriptor, 0L, 0L, 0L, 0L, fence::pass_with_flags(0));
   *draft = {std::hash<std::string_view>()(path), is_known ? syscall(SYS_dup, descriptor) : -1};
   return descriptor;
 }

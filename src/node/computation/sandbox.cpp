@@ -207,7 +207,7 @@ void fake_output(const Sight& sight) {
   const bool is_wary = sight.files_unchanged_since != 0;
   const auto allow_asking = [&](int call) {
     is_wary || call == SYS_newfstatat ? filter.allow_if(call, {5, SCMP_CMP_EQ, kVetted, 0})
-            : filter.answer(call, SCMP_ACT_ALLOW);
+                                      : filter.answer(call, SCMP_ACT_ALLOW);
   };
   std::ranges::for_each(faked_world::kAskingCalls, allow_asking);
   for (const int call :

@@ -200,6 +200,12 @@ void close() {
   }
 }
 
+bool may_serve(const void* caller) {
+  return std::ranges::none_of(std::span(segments.data(), segment_count), [&](const Segment& known) {
+    return known.code == Code::kOther && address_of(caller) - known.begin < known.end - known.begin;
+  });
+}
+
 void* allocate(std::size_t bytes, std::size_t alignment, const void* caller, bool is_object) {
   const Code code = Inside::flag() ? Code::kOther : code_at(address_of(caller));
   if (code == Code::kAllocator || code == Code::kOther) return nullptr;

@@ -53,6 +53,9 @@ void close();
 /// True meanwhile, unless there is a sanitizer.
 inline std::atomic<bool> serves = false;
 
+/// False if allocate() has found the code at `caller` not to be the program's. It uses no
+/// thread-local variable, as the loader may be calling malloc() to make room for those.
+bool may_serve(const void* caller);
 /// Gives zeros. Gives null if the code at `caller` is not the program's, or there is no room.
 /// `is_object` for the plain operator new, which the runtime calls too.
 void* allocate(std::size_t bytes, std::size_t alignment, const void* caller, bool is_object);

@@ -18,7 +18,7 @@ struct Machine {
   Address begin = 0, end = 0;  ///< Of the instruction.
 };
 
-alignas(16) std::array<Word, 2> memory;
+alignas(16) std::array<Word, 2> memory asm("store_test_memory");
 constexpr double kInVector = 2.5;
 constexpr Word kIndex = 3;
 
@@ -35,7 +35,7 @@ constexpr Word kIndex = 3;
           "lea 1b(%%rip), %%rbx; lea 2b(%%rip), %%rdi"                                \
           : "+a"(state.rax), "+d"(state.rdx), "+S"(state.rsi), "+c"(state.flags),     \
             "=&b"(state.begin), "+D"(place)                                           \
-          : [real] "r"(kInVector), [own] "m"(memory)                                  \
+          : [real] "r"(kInVector)                                                     \
           : "r10", "r12", "r13", "xmm9", "cc", "memory");                             \
       state.end = address_of(place);                                                  \
     }                                                                                 \
@@ -52,14 +52,14 @@ std::vector<Case> known_cases() {
       ON_PROCESSOR("movb %%sil, (%%rdi)"),
       ON_PROCESSOR("movw $-2, (%%rdi)"),
       ON_PROCESSOR("movq %%r10, (%%r13)"),
-      ON_PROCESSOR("movq $-7, %[own]"),
+      ON_PROCESSOR("movq $-7, store_test_memory(%%rip)"),
       ON_PROCESSOR("movl %%edx, -24(%%r13, %%r12, 8)"),
       ON_PROCESSOR("%{disp32%} addl $1, -3(%%rdi, %%r12)"),
       ON_PROCESSOR("lock addq $-70000, (%%rdi)"),
       ON_PROCESSOR("lock addb $100, (%%rdi)"),
       ON_PROCESSOR("addw %%dx, (%%rdi)"),
       ON_PROCESSOR("lock subl %%edx, (%%rdi)"),
-      ON_PROCESSOR("subq $1, %[own]"),
+      ON_PROCESSOR("subq $1, store_test_memory(%%rip)"),
       ON_PROCESSOR("lock andl $-2, (%%rdi)"),
       ON_PROCESSOR("lock orq %%rsi, (%%rdi)"),
       ON_PROCESSOR("xorb %%al, (%%rdi)"),
