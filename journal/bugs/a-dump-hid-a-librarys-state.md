@@ -6,7 +6,8 @@
 
 **Cause.** [The witness](../loops-witness.md) writes its drafts into memory, where they have no name. Both libraries ask after the name of a file that they have just made. The copy was told that there was none, and so failed, and a copy that fails gives no verdict.
 
-**Fix.** The copy remembers its last 16 drafts, and answers `stat` for them (`faked_world.cpp`). A name that is opened again without being emptied may be that of the same draft or of the next. A copy that then asks after it gives up, since a wrong size could convict a correct loop.
+**Fix.** The copy remembers its last 16 drafts, and answers `stat` for them (`faked_world.cpp`). A name that is opened again without being emptied may be that of the same draft or of the next. It is then forgotten, since a wrong size could convict a correct loop.
+At first a copy that asked after such a name gave up. Fortran asks at every `open`, and check mode then stopped a correct loop.
 
 **Cost.** Such an iteration is now really run twice, like any other. The second dump goes to memory.
 

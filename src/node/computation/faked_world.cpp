@@ -30,7 +30,7 @@ constexpr rlim_t kMostFileBytes = rlim_t{256} << 20;
 /// One that the copy has written. HDF5 and NumPy's savetxt() ask after it by its name.
 struct Draft {
   std::size_t name_hash = 0;
-  long descriptor = -1;  ///< Negative if the original's may hold something else.
+  long descriptor = -1;
 };
 
 struct State {
@@ -110,21 +110,25 @@ Draft* find_draft(const char* path) {
   return found != own.drafts.end() ? &*found : nullptr;
 }
 
-/// A name that is opened again may be that of the same draft, or of a new one.
+/// Only one that begins empty is remembered. A name that is opened again may be that of the same
+/// draft or of the next, so the original's may hold more.
 long note_draft(const char* path, greg_t flags, long descriptor) {
-  Draft* draft = find_draft(path);
-  const bool is_known = draft == nullptr || (flags & O_TRUNC) != 0;
-  if (draft == nullptr) draft = &own.drafts[own.drafts_made++ % own.drafts.size()];
-  if (draft->descriptor >= 0)
-    syscall(SYS_close, draft->descriptor, 0L, 0L, 0L, 0L, fence::pass_with_flags(0));
-  *draft = {std::hash<std::string_view>()(path), is_known ? syscall(SYS_dup, descriptor) : -1};
+  const auto forget = [](Draft& draft) {
+    if (draft.descriptor >= 0)
+      syscall(SYS_close, draft.descriptor, 0L, 0L, 0L, 0L, fence::pass_with_flags(0));
+    draft = {};
+  };
+  if (Draft* const earlier = find_draft(path)) forget(*earlier);
+  if (descriptor < 0 || (flags & (O_TRUNC | O_EXCL)) == 0) return descriptor;
+  Draft& draft = own.drafts[own.drafts_made++ % own.drafts.size()];
+  forget(draft);
+  draft = {std::hash<std::string_view>()(path), syscall(SYS_dup, descriptor)};
   return descriptor;
 }
 
 /// For one of kAskingCalls, or lseek().
 long ask(int call, const greg_t* all) {
   if (const Draft* draft = call == SYS_newfstatat ? find_draft(text_at(all[REG_RSI])) : nullptr) {
-    if (draft->descriptor < 0) fence::end_process();
     return outcome_of(syscall(SYS_fstat, draft->descriptor, all[REG_RDX]));
   }
   const bool has_descriptor = call != SYS_access && call != SYS_getcwd;
