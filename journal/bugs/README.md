@@ -10,18 +10,6 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [Two silent holders that wake after the wait are not used](holders-that-wake-too-late.md).
 
-### A file of the user's can be lost
-
-- [A copy's code after `run()` can write over the results of an original that has moved far](an-original-that-has-moved-far-is-not-spared.md).
-- [Without hard links, what is added through an open log is lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md). It has no test.
-
-### A log can get a draft twice, or not at all
-
-- [A draft that either the loop or its helper may write](a-draft-that-either-thread-may-write.md).
-### Kestrel can be a little off
-
-- [The shortest records move its true model by up to 2%](the-shortest-records-move-the-true-model.md).
-
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
