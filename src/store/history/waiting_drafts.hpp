@@ -49,8 +49,7 @@ class WaitingDrafts {
 
 /// A checkpoint may be of a repeat, which has handed in its drafts at other supersteps than the
 /// history says. That matters once the history goes back to it, so this corrects the lists in such
-/// manifests' trails. It reads the history from their iterations on. Throws Error when the disk
-/// fails.
+/// manifests' trails. It reads the history from their iterations on, where it can.
 void list_waiting_drafts_as_logged(Disk& job, std::span<wire::Manifest> manifests);
 
 }  // namespace bellows::store
