@@ -10,19 +10,6 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [Two silent holders that wake after the wait are not used](holders-that-wake-too-late.md).
 
-### A file of the user's can be lost
-
-- [A copy's code after `run()` can write over the results of an original that has moved far](an-original-that-has-moved-far-is-not-spared.md).
-- [Without hard links, what is added through an open log is lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md). It has no test.
-
-### A log can get a draft twice, or not at all
-
-- [A draft that either the loop or its helper may write](a-draft-that-either-thread-may-write.md).
-
-### Kestrel can be a little off
-
-- [The shortest records move its true model by up to 2%](the-shortest-records-move-the-true-model.md).
-
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
@@ -67,7 +54,7 @@ Nothing is lost.
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A change that a kernel put back reached other threads](a-change-that-was-put-back-reached-other-threads.md), if its page cannot be protected.
-- [Under Python, what a library in C has allocated escapes the freeze](memory-that-still-escapes-the-freeze.md)
+- [A loop that forks or uses the network can heed a library's state unseen](a-dump-hid-a-librarys-state.md). A dump hid that too.
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.
@@ -170,6 +157,9 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A move was checked while the loop only read cells](a-move-was-checked-while-the-loop-read-cells.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
+- [Spot checks tripled a superstep](spot-checks-tripled-a-superstep.md)
+- [A spot check counted as a tile's cost](a-spot-check-counted-as-a-tiles-cost.md)
+- [A recovery filled preemptible nodes with cheap tiles](a-recovery-filled-preemptible-nodes.md)
 - [The estimate of a queued release left out its wait](a-queued-release-counted-no-wait.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A release cost a rollback if very short supersteps suddenly grew long](a-stretch-cannot-be-cut-short.md)
@@ -547,6 +537,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The program's variables, inputs and libraries
 
+- [Under Python, what a library in C had allocated escaped the freeze](memory-that-still-escapes-the-freeze.md)
 - [With short supersteps, a C++ loop leaked what it held across them](an-open-order-abandons-bodies.md)
 - [A program that only read a pandas table was refused](reading-a-pandas-table-is-refused.md)
 - [Fortran kernels raced for the length of a function's text](kernels-raced-for-the-length-of-a-text.md)
@@ -645,6 +636,11 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [The upgrade from format 4 emptied `--unchecked` outputs](the-upgrade-emptied-unchecked-outputs.md)
 - [A draft whose writes had failed was published](a-failed-write-was-published.md)
 - [A draft that a thread or a child wrote was cut short, or came twice](a-helpers-draft-was-cut-or-doubled.md)
+- [A draft that either the loop or its helper may write was doubled or lost](a-draft-that-either-thread-may-write.md)
+- [A copy's code after `run()` could destroy the results of an original that had moved far](an-original-that-has-moved-far-is-not-spared.md)
+- [Without hard links, what was added through an open log was lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md)
+- [A log that was cut after its job had finished was not made again](a-finished-jobs-cut-log-was-not-made-again.md)
+- [`select` failed on a draft](select-failed-on-a-draft.md)
 - [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)
 - [Kernels on two threads read each other's scratch](kernels-read-each-others-scratch.md)
 - [Lines that were gathered in scratch were lost when the loop moved](a-log-was-gathered-in-scratch.md)
@@ -722,6 +718,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 - [Kestrel's gradient was wrong, and a cut record spoilt the model](kestrels-gradient-missed-late-waves.md)
 - [Kestrel fitted dead channels, a shot out of earshot, and shots of one trace](kestrel-fitted-traces-that-said-nothing.md)
+- [The shortest records moved Kestrel's true model, by up to 2%](the-shortest-records-move-the-true-model.md)
 - [Kestrel's PML echoed long waves, and its shortest were too slow](kestrels-pml-echoed-long-waves.md)
 - [Kestrel ended on a worse model than it began with](kestrel-kept-a-worse-model.md)
 - [Kestrel ignored an amended model, offset or fixed depth](kestrel-ignored-amended-options.md)

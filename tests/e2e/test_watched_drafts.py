@@ -12,7 +12,7 @@ from harness.workloads import ENDLESS
 from test_door import files_in, home, suspend  # noqa: F401
 
 LARGE = b"x" * 2**21
-WAYS = "ofstream fputs write pwrite dup stdout aio thread child scratch".split()
+WAYS = "ofstream fputs write pwrite dup stdout aio thread child scratch select crowd".split()
 
 
 def alone(*words, **options):
@@ -36,8 +36,8 @@ def wait_for_lines(job, more):
     assert job.runner.running, job.runner.stderr
 
 
-def crash_a_worker(job):
-    status, mark = job.wait_steady(3), job.events.mark()
+def crash_a_worker(job, nodes=3):
+    status, mark = job.wait_steady(nodes), job.events.mark()
     worker = next(node for node in status["nodes"] if node["name"] != status["coordinator"])
     os.kill(worker["pid"], signal.SIGKILL)
     job.events.wait("rollback", after=mark)
@@ -52,6 +52,12 @@ def test_a_write_that_fails_in_silence_is_seen(way, home):  # noqa: F811
     run = alone(f"by-{way}", 1)
     assert run.returncode == 0, run.stderr
     assert (home / "files/large").read_bytes() == LARGE
+
+
+def test_every_draft_of_a_job_suits_select(job):
+    job.run(2, program("swallower", "by-select", 40))
+    job.digest()
+    assert {event["bytes"] for event in job.events.all("replace")} == {len(LARGE)}
 
 
 def test_a_disk_that_was_full_for_a_moment_is_the_nodes_fault(job, small_disk):
@@ -90,7 +96,10 @@ def test_what_a_helper_writes_beside_the_supersteps_comes_once(job, helper):
     crash_a_worker(job)
     wait_for_lines(job, 2)
     suspend(job)
-    assert log_of(job) == [str(nth) for nth in range(job.status()["checkpoint_step"] // 10)]
+    whole = job.status()["checkpoint_step"] // 10
+    # A thread may have closed the draft of the iteration that is under way. A child has not.
+    ends = {whole, whole + 1} if helper == "thread" else {whole}
+    assert log_of(job) in [[str(nth) for nth in range(end)] for end in ends]
 
 
 def test_the_draft_of_a_thread_that_is_joined_is_as_the_loops_own(home):  # noqa: F811

@@ -3,6 +3,7 @@
 #include <aio.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/select.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,6 +16,7 @@
 #include <string>
 #include <thread>
 #include <tuple>
+#include <vector>
 
 #include "bellows/bellows.hpp"
 
@@ -37,6 +39,12 @@ void write_by_descriptor(const std::string& how, int file) {
   std::string bytes(kBytes, 'x');
   if (how == "write") std::ignore = write(file, bytes.data(), kBytes);
   if (how == "pwrite") std::ignore = pwrite(file, bytes.data(), kBytes, 0);
+  if (how == "select" && file < FD_SETSIZE) {
+    fd_set ready{};
+    FD_SET(file, &ready);
+    if (select(file + 1, nullptr, &ready, nullptr, nullptr) == 1)
+      std::ignore = write(file, bytes.data(), kBytes);
+  }
   if (how == "dup") {
     const int copy = dup(file);
     std::ignore = write(copy, bytes.data(), kBytes);
@@ -75,6 +83,10 @@ void write_large(const std::string& how, const std::string& path) {
     const pid_t child = fork();
     if (child == 0) write_by_stream(path), _exit(0);
     waitpid(child, nullptr, 0);
+  } else if (how == "crowd") {
+    std::vector<std::ofstream> others;
+    for (int nth = 0; nth < 40; ++nth) others.emplace_back(scratch.string() + std::to_string(nth));
+    write_by_stream(path);
   } else if (how == "scratch") {
     write_by_stream(scratch);
     fs::copy_file(scratch, path);
@@ -165,7 +177,26 @@ void run_in_pool(const auto& work) {
   wait.wait();
 }
 
+/// The clock decides whether a helper is done before the next superstep, or several later.
+void race_with_helpers(auto& loop, const auto& phase) {
+  std::vector<std::future<void>> helpers;
+  for (int stage = 0; stage < 10; ++stage) {
+    const auto note = [path = loop.append("log"), nth = 10 * loop.iteration() + stage] {
+      std::ofstream(path) << nth << '\n';
+    };
+    const auto lot =
+        static_cast<int>(std::chrono::steady_clock::now().time_since_epoch().count() / 1000 % 40);
+    if (lot < 15) {
+      note();
+    } else {
+      helpers.push_back(std::async(std::launch::async, [=] { nap(lot), note(); }));
+    }
+    loop.run(phase).allow_export();
+  }
+}
+
 void iterate(const std::string& habit, auto& loop, const auto& phase) {
+  if (habit == "racing") return race_with_helpers(loop, phase);
   if (habit.starts_with("late-")) return run_beside_helper(habit, loop, phase);
   loop.run(phase);
   if (habit.starts_with("by-")) write_large(habit.substr(3), loop.replace("large"));
@@ -177,8 +208,15 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
     fs::exists("helper.flag") ? run_in_pool(note) : note();
     for (int stage = 1; stage < 200; ++stage) loop.run(phase).allow_export();
   }
-  if (habit == "joined") {
-    std::thread([path = loop.append("log")] { std::ofstream(path) << "helper\n"; }).join();
+  if (habit == "twice") {
+    const std::string path = loop.append("log");
+    run_in_pool([=] { std::ofstream{path}; });
+    loop.run(phase);
+    run_in_pool([=] { std::ofstream(path) << "helper\n"; });
+  }
+  if (habit == "joined" || habit == "pooled") {
+    const auto note = [path = loop.append("log")] { std::ofstream(path) << "helper\n"; };
+    habit == "joined" ? std::thread(note).join() : run_in_pool(note);
     loop.run(phase);
     std::ofstream(loop.append("log")) << "loop\n";
     loop.run(phase);

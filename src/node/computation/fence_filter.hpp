@@ -61,8 +61,18 @@ struct Descriptors {
   bool contains(int descriptor) const { return descriptor >= first && descriptor < end; }
 };
 inline constexpr int kMostFirstDescriptor = 8192;
+inline constexpr int kMostLowDescriptors = 16;
 /// It lies above all that a process commonly has, and within what it may have.
 Descriptors range_for_private_files();
+/// A few that select() can take, for the first such files. Placeholders keep them from all others,
+/// so this must be called before any filter is installed. Empty if they could not all be had.
+Descriptors low_range_for_private_files();
+/// Whether that descriptor is such a placeholder. The last of the range always is.
+bool is_placeholder(int descriptor);
+inline bool is_for_private_files(int descriptor) {
+  return range_for_private_files().contains(descriptor) ||
+         low_range_for_private_files().contains(descriptor);
+}
 
 /// For this thread. Gives false if Linux refuses.
 ///
@@ -73,6 +83,10 @@ bool install_filter(bool is_alone);
 bool install_filter_for(Descriptors descriptors, bool is_alone);
 /// And one for the reading calls of all but the dynamic loader.
 void install_filter_for_reads();
+/// For a thread that has no fence, and all that it starts. Each call that could destroy a file's
+/// bytes waits for an answer from the descriptor that this gives. That is negative if Linux
+/// refuses.
+int install_listener();
 /// Where addresses are not random, a command would have its own C library at the same place. From
 /// now on those of this thread get another layout.
 void keep_commands_clear_of_filter();
