@@ -82,6 +82,11 @@ bool CopyMover::has_moves_for(const wire::Goal& goal) const {
   return std::ranges::count(state_.draft().copy_moves(), goal.cut(), &wire::CopyMove::cut) > 0;
 }
 
+bool CopyMover::has_slow_keeper(const wire::Goal& goal) const {
+  const auto course = courses_.find(goal.cut());
+  return course != courses_.end() && !course->second.slow_keepers.empty();
+}
+
 CopyMover::Bar CopyMover::bar_to(const wire::Goal& goal) const {
   const auto course = courses_.find(goal.cut());
   return course == courses_.end() ? Bar::kNone : course->second.bar;
@@ -92,11 +97,9 @@ CopyMover::Bar CopyMover::bar_to(const wire::Goal& goal) const {
 bool CopyMover::is_movable(const wire::Goal& goal) const {
   const auto layout = state_.context.layout(goal.layout());
   const bool is_kept = &goal == &state_.order().kept();
-  const auto course = courses_.find(goal.cut());
-  const bool has_slow_keeper = course != courses_.end() && !course->second.slow_keepers.empty();
   return layout && layout->nodes_size() > 1 && bar_to(goal) == Bar::kNone &&
          (is_kept ? !state_.has_flawed_save()
-                  : goal.layout() == goal.source_layout() || has_slow_keeper) &&
+                  : goal.layout() == goal.source_layout() || has_slow_keeper(goal)) &&
          (goal.is_moving() || !is_deep_drain(state_.context.view(), *layout));
 }
 

@@ -20,6 +20,8 @@ class CopyMover {
 
   void review();
   bool has_moves_for(const wire::Goal& goal) const;
+  /// Its moves only stand in for some keepers, and the others still have to fetch their copies.
+  bool has_slow_keeper(const wire::Goal& goal) const;
   /// Fills in which cuts can do without their leavers.
   void describe(Facts& facts) const;
 

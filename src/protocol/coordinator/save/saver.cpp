@@ -250,9 +250,11 @@ void Saver::follow(const wire::Goal& goal) {
   if (failed_.contains(goal.cut())) return;
   if (&goal == &order.next()) {
     if (!is_accepting_) review_next(*tally);
-  } else if (&goal == &order.kept() && (tally->all_hold() || goal.is_moving()) &&
-             has_its_copies(goal, *tally)) {
-    // In a stream some copy is always on the move, and the next save would wait for ever.
+    return;
+  }
+  // In a stream some copy is always on the move, and the next save would wait for ever.
+  const bool is_fetched = tally->all_hold() || (goal.is_moving() && !mover_.has_slow_keeper(goal));
+  if (&goal == &order.kept() && is_fetched && has_its_copies(goal, *tally)) {
     report_saved(goal);
     edit(goal).set_is_open(false);
     edit(goal).set_is_met(true);
