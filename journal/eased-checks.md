@@ -103,7 +103,6 @@ Second readers went through the tests that these fixes changed. These are less s
 
 | Check | How |
 |---|---|
-| The simulator's check of the output | It honours one `superseded` event for each warning that the old history could not be read, if the dropped lines were right. Seed 11432 of `--weather storm --failing-disk` had failed on that. So after a total loss beside an unreadable history, equal lines can follow such an event, which was promised only for lines that differ |
 | Two tests of SEG-Y models whose headers count no traces | They no longer demand `--grid`, so a model that has lost whole lines is read as a smaller one |
 | `one-folder` in `test_watched_drafts.py` | It removes its file and folder by name. [With `remove_all()` it fails](bugs/emptying-a-shared-scratch-folder-stops-the-job.md) |
 | Seeds 2483 and 5910006367 | They pass since the timing changed. Their bugs are open, and have lost these tests |

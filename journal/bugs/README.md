@@ -18,6 +18,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A release that is asked for during an election is late by the election's length](a-deadline-starts-after-an-election.md). It has no test.
 - [A crash of the larger rack holds the job for up to 3 s longer than promised](a-lost-rack-holds-the-job.md).
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md) for minutes.
+- [A node whose link is slow can be put out](a-slow-link-is-taken-for-a-failing-one.md).
 - [A crowded file server can cost a healthy node](a-crowded-file-server-cost-a-healthy-node.md).
 - [A full disk gets a healthy node blamed](a-full-disk-gets-a-writers-node-blamed.md), if its kernel writes a large file.
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).

@@ -101,10 +101,17 @@ TEST_P(Streams, TheSaveUnderWayIsKeptThoughOneOfItsOwnersGoes) {
   const Step step = coordinator().copies().inventory().saves(1).step();
   give_notice(5);
   run_until([&] { return events("saved").size() > saves; });
+  const auto last_save = [&] {
+    const auto history = cluster().whole_history();
+    return std::ranges::find(history.rbegin(), history.rend(), "saved", &wire::Event::event)
+        ->step();
+  };
+  EXPECT_EQ(last_save(), step);
   run_until_no_leavers();
+  const Step saved = last_save();
   node(7).crash();
   run_until_event("rollback");
-  EXPECT_EQ(restored_step(), step);
+  EXPECT_EQ(restored_step(), saved);
   EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
 }
 

@@ -50,7 +50,8 @@ add_test(NAME sim_slow_store COMMAND ${sim} --seeds 1001..2100 --weather storm -
 add_test(NAME sim_stream COMMAND ${sim} --seeds 1..500 --stream)
 add_test(NAME sim_deep_drains COMMAND ${sim} --seeds 1..500 --deep-drains --weather storm --last-copy)
 add_test(NAME sim_slow_links
-         COMMAND ${sim} --seeds 1..600 --deep-drains --slow-links --weather storm --last-copy)
+         COMMAND ${sim} --seeds 1..600 --deep-drains --slow-links --weather storm --last-copy
+                 --known=--no-channels,--deep-drains,--slow-links,--weather=storm,--last-copy)
 add_test(NAME sim_wrong_node COMMAND ${sim} --seeds 1..500 --wrong-node)
 add_test(NAME sim_short_steps COMMAND ${sim} --seeds 1..300 --short-steps)
 add_test(NAME sim_regressions_short_steps
