@@ -20,6 +20,8 @@ inline constexpr double kFarBehind = 1;
 
 // ---- Counts.
 
+/// Receivers: one that is behind, a tile's keeper, and one to take that tile.
+inline constexpr int kLeastToRedealAmong = 3;
 /// A suspension is called off once its checkpoint has failed so many times.
 inline constexpr int kTriesAtLastCheckpoint = 3;
 

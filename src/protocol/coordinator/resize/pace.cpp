@@ -8,9 +8,9 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
-#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/coordinator/save/early_cut.hpp"
+#include "protocol/coordinator/state/backlogs.hpp"
 
 namespace bellows::protocol {
 namespace {

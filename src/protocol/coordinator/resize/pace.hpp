@@ -60,7 +60,7 @@ class Pace {
     Seconds longest_work_s = 0;
     Seconds to_switch_s = 0;
     bool has_warned = false;  ///< That the switch is awaited for longer.
-    Step step = 0;  ///< In which those times were promised.
+    Step step = 0;            ///< In which those times were promised.
     std::vector<wire::Resize> resizes;
   };
   struct Stop {

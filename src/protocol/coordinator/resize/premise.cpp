@@ -30,11 +30,4 @@ bool is_ahead(const wire::Record& record, const wire::Member& member) {
          (layout.nodes_size() > 1 || takes_part(layout, member.info().id()));
 }
 
-bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
-  return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
-    const auto* member = view.member(node);
-    return member != nullptr && is_draining(*member);
-  });
-}
-
 }  // namespace bellows::protocol

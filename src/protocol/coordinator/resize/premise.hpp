@@ -30,7 +30,4 @@ bool is_behind_a_drain(const CoordinatorState& state, const wire::Resize& resize
 /// the next resize itself.
 bool is_ahead(const wire::Record& record, const wire::Member& member);
 
-/// Whether the layout has tiles on a member that is being drained.
-bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
-
 }  // namespace bellows::protocol

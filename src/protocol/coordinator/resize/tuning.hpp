@@ -78,8 +78,6 @@ inline constexpr double kLeastShare = 0.15;
 inline constexpr int kTimesSetAside = 3;
 /// Drains in a row whose shadows differ, before the job suspends for its leavers.
 inline constexpr int kMismatchesInDrain = 3;
-/// Receivers: one that is behind, a tile's keeper, and one to take that tile.
-inline constexpr int kLeastToRedealAmong = 3;
 /// Waves at once, unless the job says otherwise. Each is in the record, and in every review.
 inline constexpr int kWaves = 16;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/save/copy_plan.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/backlogs.hpp"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/state/backlogs.hpp"
 #include "protocol/coordinator/state/drains.hpp"
 
 namespace bellows::protocol {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/save/early_cut.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/state/backlogs.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 
 namespace bellows::protocol {

@@ -2,8 +2,9 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
-#include "protocol/core/view.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -18,5 +19,11 @@ using Backlogs = std::map<NodeId, Backlog>;
 /// links are then free for its work, whatever has held it up.
 /// See journal/a-survivor-falls-behind.md.
 std::optional<Seconds> most_usual_backlog(const Backlogs& backlogs, Seconds stall_budget_s);
+
+/// Whether the last seeds of its slowest receivers may yet be dealt to the others.
+bool may_be_redealt(const CoordinatorState& state, const wire::Resize& drain);
+
+/// Of the seeds that each of its nodes is to get, in their order.
+std::vector<std::uint64_t> bytes_to_fetch(const Context& context, const wire::Resize& resize);
 
 }  // namespace bellows::protocol

@@ -70,4 +70,11 @@ bool are_all_drains_planned(const View& view, const wire::Record& record) {
   return true;
 }
 
+bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
+  return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
+    const auto* member = view.member(node);
+    return member != nullptr && is_draining(*member);
+  });
+}
+
 }  // namespace bellows::protocol

@@ -21,4 +21,7 @@ bool are_all_drains_planned(const View& view, const wire::Record& record);
 /// Some drain is still to give it tiles, though it may have been asked for itself.
 bool receives_for_earlier_leavers(const View& view, const wire::Record& record, NodeId node);
 
+/// Whether the layout has tiles on a member that is being drained.
+bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
+
 }  // namespace bellows::protocol
