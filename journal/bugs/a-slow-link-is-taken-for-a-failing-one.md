@@ -2,7 +2,7 @@
 
 **How it showed.** The simulator found it, once a fifth of its machines were given links of 15 to 60% of the rate (`--deep-drains --slow-links`). In 4 of 2,000 rough seeds and 1 of 600 storms, such a node was put out, though nothing was wrong with it. No answer was wrong, and no save was lost.
 
-**Cause.** Traced only so far: in seed 261 the node is a newcomer, and its resize is aborted as "a link of node n11 fails". It is put out a minute later. The four rough seeds fail in the same way with [the help for slow survivors](../a-survivor-falls-behind.md) switched off.
+**Cause.** Traced only so far: in seed 261 resizes are aborted as a newcomer's link "fails", and a node is put out within a minute. The four rough seeds fail in the same way with [the help for slow survivors](../a-survivor-falls-behind.md) switched off.
 
 **Still open.** No remedy has been tried.
 
