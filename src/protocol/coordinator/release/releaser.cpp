@@ -104,7 +104,10 @@ void Releaser::prepare_last_resort() {
   const auto next = next_layout(state_.context.record()).number();
   const bool ends_on_one_node =
       awaits_checkpoint(state_, next) && !awaits_second_node(state_, next);
-  const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node;
+  // Whatever the estimate says, a few slow copies can keep a leaver until its deadline.
+  const bool is_last_call =
+      now + 2 * (tuning::kLastCallForNextSave + order.checkpoint_s()) > leavers.deadline;
+  const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node || is_last_call;
   const Seconds within = tuning::kTimeInHand * (leavers.deadline - now);
   // The leavers' save cannot wait for a dispute, which may then need this one to be settled.
   const Step disputed = first_step_to_repeat(state_.draft());
