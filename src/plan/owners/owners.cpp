@@ -112,12 +112,13 @@ void trim_last_rounds(Draft& draft) {
 }
 
 /// By node: the work to set aside for the last band, so that the others go to preemptible nodes.
-/// Where tiles are pinned the nodes' loads are already settled.
+/// Where most tiles are frozen, as in a drain, the nodes' loads are already settled.
 std::vector<double> work_to_set_aside(const Draft& draft,
                                       const std::vector<std::vector<TileId>>& bands) {
   const Problem& problem = draft.problem();
   std::vector<double> work(draft.node_count());
-  if (bands.size() < 2 || std::ranges::count(problem.frozen, true) > 0) return work;
+  if (bands.size() < 2 || 2 * std::ranges::count(problem.frozen, true) > std::ssize(problem.work))
+    return work;
   const Seconds lead_s = lead_of_stable_nodes(problem, bands.back());
   for (NodeIndex node = 0; node < draft.node_count(); ++node) {
     if (!problem.nodes[node].preemptible) work[node] = lead_s * problem.nodes[node].speed;

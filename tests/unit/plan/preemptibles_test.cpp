@@ -20,6 +20,16 @@ Problem skewed_fleet(int seed) {
   return problem;
 }
 
+/// Balanced as if all nodes were stable.
+Problem evenly_mixed_fleet(int seed) {
+  Problem problem = skewed_fleet(seed);
+  for (Node& node : problem.nodes) node.preemptible = false;
+  const Assignment even = choose_owners(problem).value();
+  for (NodeIndex node = kStable; node < kNodes; ++node) problem.nodes[node].preemptible = true;
+  adopt(problem, even);
+  return problem;
+}
+
 /// In even shares.
 double bytes_on_a_preemptible(const Problem& problem, const Assignment& owners) {
   const auto bytes = bytes_on(problem, owners);
@@ -43,14 +53,31 @@ TEST(Preemptibles, KeepTheirBytesIfStableNodesNeedTheirMemoryForCopies) {
   EXPECT_GT(bytes_on_a_preemptible(problem, choose_owners(problem).value()), 0.9);
 }
 
+// In a stream some tiles are always on their way, and so frozen.
+TEST(Preemptibles, ThatJoinTakeTheCostlyTilesOffStableNodes) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Problem problem = evenly_mixed_fleet(seed);
+    std::mt19937 random(seed);
+    resize_to(problem, kNodes + 6, random);
+    for (NodeIndex node = kNodes; node < kNodes + 6; ++node) problem.nodes[node].preemptible = true;
+    for (const NodeIndex owner : problem.owners) problem.frozen.push_back(owner == kNodes - 1);
+    const Assignment owners = choose_owners(problem).value();
+    const auto costly_work_on_stable = [&](const Assignment& layout) {
+      double work = 0;
+      for (TileId tile = 0; tile < layout.size(); ++tile) {
+        const bool is_costly = problem.work[tile] > 2 * std::ranges::min(problem.work);
+        if (is_costly && layout[tile] < kStable) work += problem.work[tile];
+      }
+      return work;
+    };
+    EXPECT_LT(costly_work_on_stable(owners), 0.5 * costly_work_on_stable(problem.owners)) << seed;
+  }
+}
+
 // Stable nodes take over the lost tiles, and make room by passing cheap ones to their keepers.
 TEST(Preemptibles, AreNotFilledWithCheapTilesByARecovery) {
   for (int seed = 0; seed < 8; ++seed) {
-    Problem problem = skewed_fleet(seed);
-    for (Node& node : problem.nodes) node.preemptible = false;
-    const Assignment even = choose_owners(problem).value();
-    for (NodeIndex node = kStable; node < kNodes; ++node) problem.nodes[node].preemptible = true;
-    adopt(problem, even);
+    Problem problem = evenly_mixed_fleet(seed);
     const auto before = bytes_on(problem, problem.owners);
 
     constexpr NodeIndex kLeft = kNodes - 4;
