@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,6 +16,10 @@ namespace bellows::plan {
 /// By node: the most live bytes that it is to be given. For a preemptible one that is little more
 /// than its share, however cheap its tiles are.
 std::vector<std::uint64_t> most_bytes_to_give(const Problem& problem);
+
+/// The same problem, in which preemptible nodes have no room for the cheap tiles that stable ones
+/// have time for. Each may keep what it has. Nothing, if that makes no difference.
+std::optional<Problem> with_cheap_tiles_for_stable_nodes(const Problem& problem);
 
 /// How much longer a stable node should work on the `cheap` tiles than a preemptible one, which
 /// takes more of the others instead. Zero if all nodes are of one kind, or memory is short.

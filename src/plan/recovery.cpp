@@ -133,6 +133,7 @@ Assignment choose_owners_among(const Problem& problem, const Holders& holders) {
     work[node] += problem.work[tile];
     live_bytes[node] += problem.live_bytes[tile];
   };
+  const std::vector<std::uint64_t> most_bytes = most_bytes_to_give(problem);
   const auto leaving = [&](NodeIndex node) { return problem.nodes[node].leaving; };
 
   std::vector<TileId> open;
@@ -154,8 +155,11 @@ Assignment choose_owners_among(const Problem& problem, const Holders& holders) {
   for (const TileId tile : open) {
     give(tile, std::ranges::min(holders[tile], {}, [&](NodeIndex index) {
            const Node& node = problem.nodes[index];
-           const bool full = live_bytes[index] + problem.live_bytes[tile] > node.capacity_bytes;
-           return std::tuple(node.leaving, full, (work[index] + problem.work[tile]) / node.speed);
+           const std::uint64_t bytes = live_bytes[index] + problem.live_bytes[tile];
+           const bool full = bytes > node.capacity_bytes;
+           const bool heavy = bytes > most_bytes[index];
+           return std::tuple(node.leaving, full, heavy,
+                             (work[index] + problem.work[tile]) / node.speed);
          }));
   }
   return owners;

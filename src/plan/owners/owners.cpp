@@ -21,6 +21,8 @@ constexpr double kWorthwhileGain = 0.04;
 /// cost for halos, and cutting a member's to even out the nodes lost that much: see
 /// journal/members.md.
 constexpr double kWorthCuttingMembers = 1.25;
+/// So many times as long a superstep is worth it, if preemptible nodes then own fewer bytes.
+constexpr double kWorthLighterNodes = 1.04;
 constexpr std::size_t kMaxBands = 8;
 
 /// Whether every cell costs the same, and every node that stays is as fast.
@@ -149,6 +151,15 @@ std::optional<Assignment> balance(const Problem& problem) {
   return draft.owners();
 }
 
+std::optional<Assignment> balance_lightly(const Problem& problem) {
+  auto owners = balance(problem);
+  const auto light = with_cheap_tiles_for_stable_nodes(problem);
+  const auto lighter = owners && light ? balance(*light) : std::nullopt;
+  const bool is_worth_it =
+      lighter && step_time(problem, *lighter) <= kWorthLighterNodes * step_time(problem, *owners);
+  return is_worth_it ? lighter : owners;
+}
+
 /// Nothing, unless that does nearly as well as `cut`.
 std::optional<Assignment> keep_members_whole(const Problem& problem, const Assignment& cut) {
   const auto staying = std::ranges::count(problem.nodes, false, &Node::leaving);
@@ -200,8 +211,8 @@ std::optional<Assignment> choose_owners(const Problem& problem) {
                 problem.live_bytes.size() == tiles);
   BELLOWS_CHECK(problem.owners.empty() || problem.owners.size() == tiles);
   if (!fits(problem)) return std::nullopt;
-  auto owners =
-      problem.expects_more() ? balance(with_room_for_the_expected(problem)) : balance(problem);
+  auto owners = problem.expects_more() ? balance(with_room_for_the_expected(problem))
+                                       : balance_lightly(problem);
   if (!owners) owners = pack(problem);
   if (!owners) return std::nullopt;
   if (auto whole = keep_members_whole(problem, *owners)) owners = std::move(whole);

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "plan/planner.hpp"
+#include "plan/preemptibles.hpp"
 
 namespace bellows::plan {
 namespace {
@@ -37,10 +38,11 @@ class Placing {
   /// The same problem, with only the small tiles of overloaded nodes and of leavers left to move.
   Problem run() && {
     for (const TileId tile : bulky_tiles_to_move()) place(tile);
+    fill_nodes_that_are_short_of_room();
     for (TileId tile = 0; tile < problem_.owners.size(); ++tile) {
       const NodeIndex owner = problem_.owners[tile];
-      if (!problem_.nodes[owner].leaving &&
-          (is_fixed(tile) || !is_too_much(owner, loads_[owner].work)))
+      const bool gives = is_too_much(owner, loads_[owner].work) || is_too_heavy(owner);
+      if (!problem_.nodes[owner].leaving && (is_fixed(tile) || !gives))
         problem_.frozen[tile] = true;
     }
     return std::move(problem_);
@@ -49,6 +51,7 @@ class Placing {
  private:
   struct Load {
     double work = 0;
+    double bytes = 0;
     double fixed_work = 0;  ///< That cannot make room for another tile.
     double fixed_bytes = 0;
   };
@@ -60,9 +63,16 @@ class Placing {
     return work / problem_.nodes[node].speed > kOverloaded * even_s_;
   }
 
+  /// A bulky tile can take a preemptible node past the bytes that it is allowed.
+  bool is_too_heavy(NodeIndex index) const {
+    const Node& node = problem_.nodes[index];
+    return node.preemptible && loads_[index].bytes > static_cast<double>(node.capacity_bytes);
+  }
+
   void count(TileId tile, double times) {
     Load& load = loads_[problem_.owners[tile]];
     load.work += times * problem_.work[tile];
+    load.bytes += times * static_cast<double>(problem_.live_bytes[tile]);
     if (!is_fixed(tile)) return;
     load.fixed_work += times * problem_.work[tile];
     load.fixed_bytes += times * static_cast<double>(problem_.live_bytes[tile]);
@@ -104,6 +114,50 @@ class Placing {
         std::views::iota(NodeIndex{0}, static_cast<NodeIndex>(loads_.size())), {}, harm);
     if (!std::get<0>(harm(best))) problem_.owners[tile] = best;
     count(tile, 1);
+  }
+
+  /// A node that has room for too few small tiles stays partly idle, and all others make up for it.
+  /// So it gets a bulky one from a node that has the room.
+  void fill_nodes_that_are_short_of_room() {
+    const auto light = with_cheap_tiles_for_stable_nodes(problem_);
+    const std::vector<Node>& sizes = (light ? *light : problem_).nodes;
+    std::vector<TileId> bulky;
+    Load small;
+    for (TileId tile = 0; tile < problem_.owners.size(); ++tile) {
+      if (problem_.work[tile] <= bulky_work_) {
+        small.work += problem_.work[tile];
+        small.bytes += static_cast<double>(problem_.live_bytes[tile]);
+      } else if (!problem_.frozen[tile]) {
+        bulky.push_back(tile);
+      }
+    }
+    // The work that it lacks even when it is full of small tiles.
+    const auto lack = [&](NodeIndex node) {
+      const double room = static_cast<double>(sizes[node].capacity_bytes) - loads_[node].bytes;
+      return even_s_ * sizes[node].speed - loads_[node].work -
+             std::max(0.0, room) * small.work / std::max(1.0, small.bytes);
+    };
+    for (NodeIndex node = 0; node < loads_.size(); ++node) {
+      while (sizes[node].receives() && sizes[node].preemptible && lack(node) > bulky_work_) {
+        const double lacking = lack(node);
+        const auto merit = [&](TileId tile) {
+          const double work = problem_.work[tile];
+          const NodeIndex owner = problem_.owners[tile];
+          const bool fits =
+              !is_too_much(node, loads_[node].work + work) &&
+              lack(owner) + work < std::min(bulky_work_, lacking) &&
+              loads_[node].fixed_bytes + static_cast<double>(problem_.live_bytes[tile]) <=
+                  static_cast<double>(sizes[node].capacity_bytes);
+          return fits ? work : 0;
+        };
+        const auto best = std::ranges::max_element(bulky, {}, merit);
+        if (best == bulky.end() || merit(*best) == 0) break;
+        count(*best, -1);
+        problem_.owners[*best] = node;
+        count(*best, 1);
+        bulky.erase(best);
+      }
+    }
   }
 
   Problem problem_;

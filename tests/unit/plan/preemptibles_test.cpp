@@ -53,6 +53,48 @@ TEST(Preemptibles, KeepTheirBytesIfStableNodesNeedTheirMemoryForCopies) {
   EXPECT_GT(bytes_on_a_preemptible(problem, choose_owners(problem).value()), 0.9);
 }
 
+TEST(Preemptibles, DoNotFillUpWithCheapTilesWhenOthersGo) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Problem problem = settled(skewed_fleet(seed));
+    const auto before = bytes_on(problem, problem.owners);
+    for (NodeIndex node = kNodes - 6; node < kNodes; ++node) problem.nodes[node].leaving = true;
+    const auto after = bytes_on(problem, choose_owners_sparingly(problem).value());
+    const double share = std::reduce(after.begin(), after.end()) / (kNodes - 6);
+    for (NodeIndex node = kStable; node < kNodes; ++node)
+      ASSERT_LE(after[node], std::max(before[node], share)) << seed << ", node " << node;
+  }
+}
+
+TEST(Preemptibles, ThatAreFullOfCheapTilesAreGivenCostlyOnes) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Problem problem = evenly_mixed_fleet(seed);
+    // Four have only cheap tiles, as many as they may. The others share out the rest evenly.
+    const double cheap = std::ranges::min(problem.work);
+    const auto most = most_bytes_to_give(problem);
+    problem.frozen.resize(problem.owners.size());
+    TileId tile = 0;
+    for (NodeIndex node = kNodes - 4; node < kNodes; ++node) {
+      std::ranges::replace(problem.owners, node, NodeIndex{0});
+      problem.nodes[node].may_receive = false;
+      for (std::uint64_t left = most[node] / problem.live_bytes[0]; left > 0; ++tile) {
+        if (problem.work[tile] > cheap) continue;
+        problem.owners[tile] = node;
+        problem.frozen[tile] = true;
+        --left;
+      }
+    }
+    adopt(problem, choose_owners(problem).value());
+    problem.frozen.clear();
+    const auto held = bytes_on(problem, problem.owners);
+    for (NodeIndex node = kStable; node < kNodes; ++node)
+      problem.nodes[node].capacity_bytes = std::max<std::uint64_t>(most[node], held[node]);
+    ASSERT_GT(step_time(problem, problem.owners), 1.05 * greedy_step_time(problem)) << seed;
+    const auto owners = choose_owners_sparingly(problem);
+    ASSERT_TRUE(owners) << seed;
+    EXPECT_LT(step_time(problem, *owners), 0.96 * step_time(problem, problem.owners)) << seed;
+  }
+}
+
 // In a stream some tiles are always on their way, and so frozen.
 TEST(Preemptibles, ThatJoinTakeTheCostlyTilesOffStableNodes) {
   for (int seed = 0; seed < 8; ++seed) {
