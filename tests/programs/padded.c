@@ -8,6 +8,15 @@ typedef struct {
   bool is_hot;
   double heat;
   unsigned stage : 3;
+  union {
+    char sign;
+    float weight;
+  };
+  struct {
+    short count;
+    const char* name;
+  } inner;
+  double marks[2];
 } Record;
 
 static bellows_field items;
@@ -19,6 +28,8 @@ static void fill(void* to, double heat) {
   Record record;
   memset(&record, litter, sizeof record);
   record.is_hot = true, record.heat = heat, record.stage = stage & 7;
+  record.weight = -0.1f, record.inner.count = -2, record.inner.name = NULL;
+  record.marks[0] = record.marks[1] = -0.1;
   memcpy(to, &record, sizeof record);
 }
 
@@ -46,6 +57,7 @@ int main(int count, char** words) {
     fill(bellows_add_globals(program, sizeof(Record)), 0);
   }
   items = bellows_add_list(program, "items", BELLOWS_BYTE, sizeof(Record));
+  bellows_add_list(program, "spare", BELLOWS_BYTE, sizeof(double[count / 8 + 1]));
   add = bellows_add_phase(program, "add", store, NULL);
   bellows_uses(program, add, BELLOWS_UPDATES, items);
   return bellows_run(program, iterate, NULL);

@@ -172,6 +172,12 @@ void note_object(const std::string& name, const void* place, std::size_t bytes) 
       {Variable::Kind::kObject, name, address_of(place), address_of(place) + bytes});
 }
 
+void note_handle(const std::string& name, const void* place, std::size_t bytes) {
+  if (!heap::was_opened()) return;
+  note_object(name, place, bytes);
+  lent_objects().back().kind = Variable::Kind::kHandle;
+}
+
 // A word in capitals is most likely also meant for the environment.
 std::vector<std::string> words_for_variables(std::span<const std::string> unchecked) {
   std::vector<std::string> words;
@@ -200,7 +206,7 @@ void note_futex(const void* place) {
     watch->keep_open(address_of(place));
 }
 
-bool take_fault(const siginfo_t& info, const void* context) {
+bool take_fault(const siginfo_t& info, void* context) {
   const int error = errno;
   MemoryWatch* const watch = in_force.load(std::memory_order_acquire);
   const bool is_taken = watch != nullptr && watch->take_signal(info, context);
