@@ -21,6 +21,8 @@ constexpr double kWorthwhileGain = 0.04;
 /// cost for halos, and cutting a member's to even out the nodes lost that much: see
 /// journal/members.md.
 constexpr double kWorthCuttingMembers = 1.25;
+/// So many times as long a superstep is worth it, if preemptible nodes then own fewer bytes.
+constexpr double kWorthLighterNodes = 1.04;
 constexpr std::size_t kMaxBands = 8;
 
 /// Whether every cell costs the same, and every node that stays is as fast.
@@ -112,12 +114,13 @@ void trim_last_rounds(Draft& draft) {
 }
 
 /// By node: the work to set aside for the last band, so that the others go to preemptible nodes.
-/// Where tiles are pinned the nodes' loads are already settled.
+/// Where most tiles are frozen, as in a drain, the nodes' loads are already settled.
 std::vector<double> work_to_set_aside(const Draft& draft,
                                       const std::vector<std::vector<TileId>>& bands) {
   const Problem& problem = draft.problem();
   std::vector<double> work(draft.node_count());
-  if (bands.size() < 2 || std::ranges::count(problem.frozen, true) > 0) return work;
+  if (bands.size() < 2 || 2 * std::ranges::count(problem.frozen, true) > std::ssize(problem.work))
+    return work;
   const Seconds lead_s = lead_of_stable_nodes(problem, bands.back());
   for (NodeIndex node = 0; node < draft.node_count(); ++node) {
     if (!problem.nodes[node].preemptible) work[node] = lead_s * problem.nodes[node].speed;
@@ -146,6 +149,15 @@ std::optional<Assignment> balance(const Problem& problem) {
   if (!fits_memory(problem, draft.owners())) return std::nullopt;
   trim_last_rounds(draft);
   return draft.owners();
+}
+
+std::optional<Assignment> balance_lightly(const Problem& problem) {
+  auto owners = balance(problem);
+  const auto light = with_cheap_tiles_for_stable_nodes(problem);
+  const auto lighter = owners && light ? balance(*light) : std::nullopt;
+  const bool is_worth_it =
+      lighter && step_time(problem, *lighter) <= kWorthLighterNodes * step_time(problem, *owners);
+  return is_worth_it ? lighter : owners;
 }
 
 /// Nothing, unless that does nearly as well as `cut`.
@@ -199,8 +211,8 @@ std::optional<Assignment> choose_owners(const Problem& problem) {
                 problem.live_bytes.size() == tiles);
   BELLOWS_CHECK(problem.owners.empty() || problem.owners.size() == tiles);
   if (!fits(problem)) return std::nullopt;
-  auto owners =
-      problem.expects_more() ? balance(with_room_for_the_expected(problem)) : balance(problem);
+  auto owners = problem.expects_more() ? balance(with_room_for_the_expected(problem))
+                                       : balance_lightly(problem);
   if (!owners) owners = pack(problem);
   if (!owners) return std::nullopt;
   if (auto whole = keep_members_whole(problem, *owners)) owners = std::move(whole);
