@@ -45,6 +45,7 @@ class Allowance {
   };
 
   bool is_resizing() const;
+  Seconds expected_step_s() const;
   Restraint for_overdue_step();
   Mark mark() const;
   void watch_calm();
@@ -70,6 +71,8 @@ class Allowance {
   Seconds overhead_before_ = 0;
   Seconds last_overhead_s_ = 0;
   Restraint restraint_ = Restraint::kNone;
+  bool was_slowed_ = false;   ///< For its kernels' sake.
+  bool was_overdue_ = false;  ///< A superstep was, in the resizes under way.
 };
 
 }  // namespace bellows::protocol

@@ -30,6 +30,8 @@ inline constexpr double kBusyShare = 0.5;
 
 // ---- In seconds. These follow from the speed of messages and of people, not from the promises.
 
+/// If supersteps are no longer, one that is overdue slows a grow's seeds for the rest of the grow.
+inline constexpr Seconds kLongestStepToStaySlow = 10;
 /// The least over which a node measures what its kernels lose at rest.
 inline constexpr Seconds kCalmSample = 1;
 /// Over which it measures what a drain takes: many turns of the system's scheduler.
