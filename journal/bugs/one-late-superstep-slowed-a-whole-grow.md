@@ -1,0 +1,17 @@
+# One late superstep slowed a whole grow
+
+**How it showed.** On 256 machines, 200 newcomers joined 56 nodes whose supersteps took 25 s. For a minute the owners' links were half idle, all alike, while over 100 newcomers waited for seeds.
+The traces showed exactly two seeds on their way from each owner for 57 to 75% of the time, where twelve are allowed. Each took 0.5 s or more, and needed the wire for 0.15 s.
+
+**Cause.** A superstep that is 0.17 s longer than planned [slows a grow's seeds to two at once](seeds-starved-the-halos-behind-a-short-queue.md), in case they are starving the halos. That lasted until no resize was under way.
+Supersteps of 25 s differ by seconds, so one is soon that late, and every node sees it. In a stream of newcomers there is always a resize.
+
+The traces do not say which rule slowed the seeds. The other that can is the one for the kernels' time, and those nodes had a core to spare.
+
+**Fix.** If supersteps take over 10 s, the seeds are slowed, and then stopped, only while one is overdue. Their halos have most of a superstep to arrive in. Shorter supersteps, and the slowing for the kernels' sake, are as before.
+
+**Test.** `LongStepGrow.OneOverdueSuperstepDoesNotSlowTheSeedsForGood`. Its grow takes 22 s, and without the fix 37 to 53 s.
+
+**Cost.** Behind a short queue, each long superstep of a grow may now be late, and not only the first.
+
+**What the gain is not known for.** The simulated regrow did not change, since two seeds fill a simulated link unless its round trip is long. Paced processes on one machine waited 67 s against 70, in one run each.
