@@ -150,13 +150,16 @@ void Director::on_event(const wire::Event& event) {
     figures["seeded_states"] =
         figures.value("seeded_states", 0.0) + static_cast<double>(event.seed_bytes()) / state;
   }
-  if (kind == "switch") note_newcomers_in_use(event.layout());
+  if (kind == "switch" || kind == "rollback") note_newcomers_in_use(event.layout());
   if (kind != "rollback") return;
   count("rollbacks");
   figures["recovery_s"] = cluster_.now() - scene_->crashed_at;
 }
 
-void Director::on_record(const wire::Record& /*before*/, const wire::Record& written) {
+void Director::on_record(const wire::Record& before, const wire::Record& written) {
+  // A commit that a loss overtakes has put nobody to work.
+  if (written.era() != before.era()) first_layouts_.clear();
+  if (written.layout().number() == before.layout().number()) return;
   for (const NodeId node : written.layout().nodes())
     first_layouts_.try_emplace(node, written.layout().number());
 }
