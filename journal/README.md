@@ -36,6 +36,7 @@ The developers, testers and readers whom these pages mention were language model
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
 - [Streams of reclaims](streams-of-reclaims.md): drains side by side, copies that move apart from any layout, and what still misses the target.
 - [Where a stream's time goes](where-a-streams-time-goes.md): the tables, why leavers were killed, and why the simulator was kind.
+- [Preemptible nodes own few bytes](light-preemptible-nodes.md): costly tiles in exchange for cheap ones, and what that costs.
 - [Probation](probation.md): a node that was lost stays a spare, for longer each time.
 - [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
 - [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.

@@ -1,6 +1,6 @@
 # Streams of reclaims
 
-Drains run side by side, and saves go on beside them. **The scene below still misses its target** of 85%: real processes reach 28 to 47%.
+Drains run side by side, and saves go on beside them. **The scene below still misses its target** of 85%. This page has the design and its first figures. [Where a stream's time goes](where-a-streams-time-goes.md) has the later ones.
 
 ## The problem
 

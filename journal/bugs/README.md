@@ -158,6 +158,12 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A move was checked while the loop only read cells](a-move-was-checked-while-the-loop-read-cells.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
+- [A committed drain missed its boundary](a-committed-drain-missed-its-boundary.md)
+- [A costly tile made its leaver late](a-costly-tile-made-its-leaver-late.md)
+- [A leaver with no tiles was killed](a-leaver-with-no-tiles-was-killed.md)
+- [A drain was planned again without its newcomer](a-drain-was-planned-again-without-its-newcomer.md)
+- [Moving copies held up the next save](moving-copies-held-up-the-next-save.md)
+- [Balancing left preemptible nodes idle, or far too full](balancing-misjudged-preemptible-nodes.md)
 - [Spot checks tripled a superstep](spot-checks-tripled-a-superstep.md)
 - [A spot check counted as a tile's cost](a-spot-check-counted-as-a-tiles-cost.md)
 - [A recovery filled preemptible nodes with cheap tiles](a-recovery-filled-preemptible-nodes.md)

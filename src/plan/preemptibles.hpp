@@ -10,7 +10,7 @@
 // A node that is taken at short notice must send its tiles in that time, and often twice: as seeds,
 // and for the save under way. And a save lasts as long as the stable nodes need to take in all that
 // the preemptible ones own. So those should own few bytes: see
-// journal/where-a-streams-time-goes.md.
+// journal/light-preemptible-nodes.md.
 namespace bellows::plan {
 
 /// By node: the most live bytes that it is to be given. For a preemptible one that is little more
