@@ -42,6 +42,7 @@ The developers, testers and readers whom these pages mention were language model
 - [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.
 - [The early cut](the-early-cut.md): seeds that are copies of the drain's cut, and so outlive a crash.
 - [A survivor falls behind](a-survivor-falls-behind.md): giving its seeds and second copies to the others, once they have all but finished.
+- [A newcomer's supersteps](a-newcomers-supersteps.md): seeds that cannot be checked, and why a recovery does not restore onto newcomers.
 - [Growing back](regrowing.md): early newcomers that got four times their share, and balancing that never committed.
 - [What a join asks of the file server](joining.md): 6,700 requests, most of them to check where a trace may go, and a program that was read three times.
 - [Five hundred joins](a-thousand-joins.md): what filled the coordinator's link, why newcomers leave the ledger alone, and what breaks among 1,600 processes.

@@ -51,6 +51,8 @@ On 256 machines there was a second cause, which the simulator hid: [the owners s
 
 No stall was over 1.5 s afterwards, but for 2.3 s in the supersteps of 45 s, as before. The first change alone took the crash's 86 s to 73, in five runs. The second was not measured alone. Without the crash it took the first's 49 s to 43.
 
+The test is `Regrow.ThoseWhoCameBeforeACrashWorkOneSuperstepAfterIt`, which waits 54 s, and waited 78.
+
 **The job itself gains little.** In most scenes it is within 4 s of where it was at the end, since a superstep lasts as long as the old node that is relieved last. With supersteps of 45 s it is 24 s further on.
 
 **The cost.** If the nodes come over 280 s, the early ones' shares are too small for long, and the job ends 20 s behind. Looking only two supersteps ahead, that is 8 s, and the wait with the crash is about 4 s longer.

@@ -28,7 +28,7 @@ The cost is some twenty `resize_abort` events, and the seeds that are dropped.
 
 **The problem.** With a crash in the middle, newcomers waited over 75 s. Planning again did not help the first ones: their shares took two supersteps to cross, so the crash found none at work, and afterwards all asked for too much at once.
 
-**The choice.** While nodes keep arriving at a job whose supersteps take over 10 s, a newcomer gets its share among all who will be there two supersteps later, at the rate of the last 20 s, and at most the job's largest size. Three smaller rules hold for such supersteps too: owners compute a wave's tiles last, so that they can be checked at once; a ready newcomer does not wait 30 s for later ones; and ready waves commit together.
+**The choice,** which [now looks further ahead](a-newcomers-supersteps.md). While nodes keep arriving at a job whose supersteps take over 10 s, a newcomer gets its share among all who will be there two supersteps later, at the rate of the last 20 s, and at most the job's largest size. Three smaller rules hold for such supersteps too: owners compute a wave's tiles last, so that they can be checked at once; a ready newcomer does not wait 30 s for later ones; and ready waves commit together.
 
 From the simulator: 64 nodes of 48 MiB on 54 Mbit/s shrink to 14, with supersteps of 21 s, and 50 come back. Each cell is the longest wait (s), and with no crash the node-seconds lost. One seed.
 

@@ -138,6 +138,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [A stripped program could stall a release for one kernel's time](a-stripped-program-stalls-a-release.md)
 - [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)
 - [After a deep shrink, the first newcomers waited for the last](a-regrow-with-a-crash-is-slow.md)
+- [One late superstep slowed a whole grow](one-late-superstep-slowed-a-whole-grow.md)
 - [`release --any` spared a preemptible coordinator](release-any-spares-a-preemptible-coordinator.md)
 - [Leavers waited for a checkpoint that a later save had made needless](leavers-waited-for-a-needless-checkpoint.md)
 - [One crash made the coordinator segfault in the planner](one-crash-killed-the-planner.md)

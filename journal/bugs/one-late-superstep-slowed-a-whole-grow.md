@@ -1,6 +1,6 @@
 # One late superstep slowed a whole grow
 
-**How it showed.** On 256 machines, 200 newcomers joined 56 nodes whose supersteps took 25 s. For a minute the owners' links were half idle, all alike, while over 100 newcomers waited for seeds.
+**How it showed.** Found in the run on separate machines. On 256 machines, 200 newcomers joined 56 nodes whose supersteps took 25 s. For a minute the owners' links were half idle, all alike, while over 100 newcomers waited for seeds.
 The traces showed exactly two seeds on their way from each owner for 57 to 75% of the time, where twelve are allowed. Each took 0.5 s or more, and needed the wire for 0.15 s.
 
 **Cause.** A superstep that is 0.17 s longer than planned [slows a grow's seeds to two at once](seeds-starved-the-halos-behind-a-short-queue.md), in case they are starving the halos. That lasted until no resize was under way.

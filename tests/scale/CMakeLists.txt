@@ -6,7 +6,7 @@ target_link_libraries(bellows_stories PUBLIC bellows_simulator nlohmann_json::nl
 add_executable(bellows-story main.cpp)
 target_link_libraries(bellows-story bellows_stories)
 
-add_executable(scale_test scale_test.cpp stream_test.cpp)
+add_executable(scale_test regrow_test.cpp scale_test.cpp stream_test.cpp)
 target_link_libraries(scale_test bellows_stories GTest::gtest_main)
 add_each_test(scale_test scale LABELS slow COST 200)
 
