@@ -3,7 +3,7 @@
 **The problem.** 56 machines, whose supersteps take 19 to 26 s, get 200 more in dribs over 90 s, and one of the 56 crashes after 48 s. The slowest newcomer [waited 114 s](where-the-time-goes.md) for its first superstep as an owner.
 The wire needs 7.5 s for one newcomer, and 27 s for all. We wanted 60 s.
 
-**The result.** In the simulator the longest wait fell from 85 s to 69 with the crash, and from 51 s to 43 without. **So the 60 s are met only without the crash, or with an early one.** The last section says what stands in the way.
+**The result.** In the simulator the longest wait fell from 85 s to 69 with the crash, and from 51 s to 43 without. **So the 60 s are met only in the simulator, and there only without the crash, or with an early one.** The last section says what stands in the way.
 
 ## The scene
 
@@ -25,7 +25,7 @@ At each boundary we had every newcomer count its shadows that were unseeded, unc
 
 So the usual newcomer sat through the rest of one superstep and all of the next, and an unlucky one through three.
 
-On 256 machines there was a second cause, which the simulator hid: [the owners sent only two seeds at once](bugs/one-late-superstep-slowed-a-whole-grow.md).
+On 256 machines there is a second cause, which the simulator hides: the owners' links are half idle. We found [one reason for that](bugs/one-late-superstep-slowed-a-whole-grow.md), but to mend it did not fill them.
 
 ## The choice
 

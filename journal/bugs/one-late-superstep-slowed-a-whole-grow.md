@@ -14,4 +14,5 @@ The traces do not say which rule slowed the seeds. The other that can is the one
 
 **Cost.** Behind a short queue, each long superstep of a grow may now be late, and not only the first.
 
-**What the gain is not known for.** The simulated regrow did not change, since two seeds fill a simulated link unless its round trip is long. Paced processes on one machine waited 67 s against 70, in one run each.
+**It did not fill the links.** In a second run on 256 machines, with this fix, the three supersteps after the rollback carried 3.2, 3.6 and 2.9 GB of seeds, against 3.3, 3.8 and 2.6. So this is at most one of their causes.
+The simulated regrow did not change, since two seeds fill a simulated link unless its round trip is long. Paced processes on one machine waited 67 s against 70, in one run each.
