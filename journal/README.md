@@ -36,11 +36,12 @@ The developers, testers and readers whom these pages mention were language model
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
 - [Streams of reclaims](streams-of-reclaims.md): drains side by side, copies that move apart from any layout, and what still misses the target.
 - [Where a stream's time goes](where-a-streams-time-goes.md): the tables, why leavers were killed, and why the simulator was kind.
+- [Preemptible nodes own few bytes](light-preemptible-nodes.md): costly tiles in exchange for cheap ones, and what that costs.
 - [Probation](probation.md): a node that was lost stays a spare, for longer each time.
 - [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
 - [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.
 - [The early cut](the-early-cut.md): seeds that are copies of the drain's cut, and so outlive a crash.
-- [A survivor falls behind](a-survivor-falls-behind.md): giving its seeds and second copies to the others, which was built and left out.
+- [A survivor falls behind](a-survivor-falls-behind.md): giving its seeds and second copies to the others, once they have all but finished.
 - [Growing back](regrowing.md): early newcomers that got four times their share, and balancing that never committed.
 - [What a join asks of the file server](joining.md): 6,700 requests, most of them to check where a trace may go, and a program that was read three times.
 - [Five hundred joins](a-thousand-joins.md): what filled the coordinator's link, why newcomers leave the ledger alone, and what breaks among 1,600 processes.

@@ -36,6 +36,7 @@ struct Overrides {
   bool followed = false;              ///< See Scenario.
   bool stream = false;                ///< See Scenario.
   bool deep_drains = false;           ///< See Scenario.
+  bool slow_links = false;            ///< Some machines have.
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
@@ -62,7 +63,8 @@ struct MachineSpec {
   bool preemptible = false;
   /// Nodes that share one parse each record once between them. Null for one of its own.
   std::shared_ptr<protocol::NewsReader> news_reader;
-  bool timed = false;  ///< Watchers are told what its work really costs this processor.
+  bool timed = false;     ///< Watchers are told what its work really costs this processor.
+  double link_share = 1;  ///< Of the fabric's rate.
 };
 
 /// All that is fixed for one run.

@@ -104,7 +104,10 @@ void Releaser::prepare_last_resort() {
   const auto next = next_layout(state_.context.record()).number();
   const bool ends_on_one_node =
       awaits_checkpoint(state_, next) && !awaits_second_node(state_, next);
-  const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node;
+  // Whatever the estimate says, a few slow copies can keep a leaver until its deadline.
+  const bool is_last_call =
+      now + 2 * (tuning::kLastCallForNextSave + order.checkpoint_s()) > leavers.deadline;
+  const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node || is_last_call;
   const Seconds within = tuning::kTimeInHand * (leavers.deadline - now);
   // The leavers' save cannot wait for a dispute, which may then need this one to be settled.
   const Step disputed = first_step_to_repeat(state_.draft());
@@ -312,7 +315,8 @@ bool Releaser::may_go(const wire::Member& leaver) {
   give_up_next_save_for(leaver);
   if (has_no_tiles(node) && can_saves_spare(node) && last_copy_.is_safe_without(node)) return true;
   if (is_out_of_time(leaver) && !may_own_tiles(leaver) && can_saves_spare(node)) stop_writing(node);
-  const bool is_overdue = state_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
+  // On full links, the ledger and the tree can take over a second to let it know.
+  const bool is_overdue = state_.context.job_time() >= leaver.deadline() - 2 * tuning::kExitMargin;
   return is_overdue && state_.is_save_on_disk() && release_exposed(leaver);
 }
 

@@ -10,6 +10,7 @@
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/coordinator/save/early_cut.hpp"
+#include "protocol/coordinator/state/backlogs.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -33,6 +34,7 @@ void Pace::review() {
   renew_promise();
 
   Seconds waited = is_promise_open() ? promise_.longest_step_s : 0;
+  if (is_news_of_commit_on_its_way()) waited = std::max(waited, wait_for_the_news());
   bool wants_stop = false;
   for (const auto& resize : resizes) {
     const Ruling& ruling = rule_on(resize);
@@ -100,9 +102,7 @@ void Pace::tell_the_nodes() {
 // ---- What the rule needs to know.
 
 const Ruling& Pace::rule_on(const wire::Resize& resize) {
-  std::vector<Follower> followers;
-  for (const NodeId node : resize.nodes())
-    followers.push_back(follower_of(node, state_.seeding_of(resize, node)));
+  std::vector<Follower> followers = followers_of(resize);
   auto& course = courses_[resize.id()];
   const Seconds now = state_.context.now();
   if (std::ranges::all_of(followers, &Follower::is_seeded))
@@ -121,7 +121,10 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
     if (!resize.wave() || state_.order().release_by() > 0)
       course.lag_s = std::max(course.lag_s, overdue_word(resize, course.issued_at));
     course.issued_at = state_.order().cursor().issued_at();
+    course.first_debts.clear();
   }
+  if (resize.drain() && now >= course.seeded_at)
+    count_waits_between_kernels(resize, course, followers);
   for (const auto& follower : followers) {
     if (follower.is_heard) course.lag_s = std::max(course.lag_s, follower.lag_s);
   }
@@ -142,6 +145,25 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
     warn_unchecked_leavers(state_.order().cursor().layout());
   }
   return course.ruling;
+}
+
+/// A superstep takes a node a few per cent longer than its kernels do. In a long one that is the
+/// whole stall budget, and the slowest node's debt would grow while it seemed to be paid. It shows
+/// as the node's end recedes, and supersteps will take as much longer after the switch.
+void Pace::count_waits_between_kernels(const wire::Resize& drain, Course& course,
+                                       std::vector<Follower>& followers) {
+  for (int i = 0; i < drain.nodes_size(); ++i) {
+    Follower& it = followers[i];
+    if (it.is_newcomer || !it.is_current || it.is_caught_up || !it.this_step ||
+        it.settled_load_s < tuning::kLongStep)
+      continue;
+    const Seconds debt = it.finish_s - it.this_step->now_s;
+    const Seconds first = course.first_debts.try_emplace(drain.nodes(i), debt).first->second;
+    const Seconds waits =
+        std::clamp(debt - first, 0.0, tuning::kMostBetweenKernels * it.this_step->settled_s);
+    it.this_step->now_s += waits;
+    it.this_step->settled_s += waits;
+  }
 }
 
 /// A deadline that is shorter than the job's own is not worth leaving shadows unchecked for.
@@ -177,6 +199,20 @@ Seconds Pace::overdue_word(const wire::Resize& resize, Seconds previous_issued_a
 const Ruling& Pace::ruling_on(const wire::Resize& resize) const {
   BELLOWS_CHECK(courses_.contains(resize.id()));
   return courses_.at(resize.id()).ruling;
+}
+
+/// A report from before a redeal does not vouch for the tiles that its node has gained.
+std::vector<Follower> Pace::followers_of(const wire::Resize& resize) const {
+  const auto shares = resize.former_target() != 0 ? bytes_to_fetch(state_.context, resize)
+                                                  : std::vector<std::uint64_t>(resize.nodes_size());
+  std::vector<Follower> followers;
+  for (int i = 0; i < resize.nodes_size(); ++i) {
+    const auto& seeding = state_.seeding_of(resize, resize.nodes(i));
+    Follower& it = followers.emplace_back(follower_of(resize.nodes(i), seeding));
+    if (seeding.bytes_done() < shares[i])
+      it.is_seeded = it.is_checked = it.is_caught_up = it.has_matched = false;
+  }
+  return followers;
 }
 
 Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
@@ -302,6 +338,7 @@ void Pace::committed(const wire::Resize& resize) {
       std::max({promise_.longest_step_s, ruling.longest_step_s, ruling.to_commit_s});
   not_before_ = std::max(not_before_, state_.order().cursor().issued_at() + ruling.to_commit_s);
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
+  promise_.to_switch_s = std::max(promise_.to_switch_s, ruling.to_switch_s);
   promise_.step = state_.order().cursor().step();
   promise_.resizes.push_back(resize);
   if (!courses_.at(resize.id()).has_matched)
@@ -316,17 +353,45 @@ void Pace::committed(const wire::Resize& resize) {
 /// A commit may miss its boundary, and the next superstep may be of a far heavier or lighter phase.
 void Pace::renew_promise() {
   if (promise_.step == state_.order().cursor().step()) return;
-  promise_.longest_step_s = promise_.longest_work_s = 0;
+  promise_.longest_step_s = promise_.longest_work_s = promise_.to_switch_s = 0;
   for (const auto& resize : promise_.resizes) {
-    std::vector<Follower> followers;
-    for (const NodeId node : resize.nodes())
-      followers.push_back(follower_of(node, state_.seeding_of(resize, node)));
+    const std::vector<Follower> followers = followers_of(resize);
     Conditions conditions = conditions_of(resize);
     conditions.seeded_for_s = kNever;  // No later superstep is left to pay a debt in.
     const Ruling ruling = rule(conditions, followers);
     promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
     promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
+    promise_.to_switch_s = std::max(promise_.to_switch_s, ruling.to_switch_s);
   }
+}
+
+bool Pace::is_news_of_commit_on_its_way() const {
+  const bool is_written =
+      state_.context.record().layout().number() == state_.draft().layout().number();
+  return std::ranges::any_of(promise_.resizes, &wire::Resize::drain) &&
+         !state_.record_writer.is_ledger_away() && !(is_written && state_.can_switch());
+}
+
+/// How long the superstep may take for that. If the next boundary would come too late for a leaver,
+/// this one waits beyond the stall budget.
+Seconds Pace::wait_for_the_news() {
+  const auto& context = state_.context;
+  const auto in_force = context.layout_in_force();
+  if (promise_.to_switch_s == 0 || !in_force) return 0;
+  const Seconds issued_at = state_.order().cursor().issued_at();
+  const Seconds after_next = issued_at + 2 * promise_.to_switch_s + 2 * tuning::kExitMargin;
+  Seconds until = issued_at + promise_.to_switch_s;
+  for (const auto& member : state_.draft().members()) {
+    const NodeId node = member.info().id();
+    if (is_draining(member) && member.deadline() < after_next && takes_part(*in_force, node) &&
+        !takes_part(state_.draft().layout(), node))
+      until = std::max(until, member.deadline());
+  }
+  const Seconds now = context.job_time();
+  if (now > issued_at + promise_.to_switch_s && now < until &&
+      !std::exchange(promise_.has_warned, true))
+    state_.event_log.warn(kStandsStill);
+  return until - issued_at;
 }
 
 bool Pace::is_promise_open() const {

@@ -51,13 +51,16 @@ class Pace {
     Step step = 0;
     Seconds issued_at = 0;  ///< Of that superstep.
     Seconds lag_s = 0;
-    std::map<std::size_t, bool> suffice;  ///< Whether so many of the best nodes hold the tiles.
+    std::map<NodeId, Seconds> first_debts;  ///< In that superstep, once all had their seeds.
+    std::map<std::size_t, bool> suffice;    ///< Whether so many of the best nodes hold the tiles.
   };
   /// What is still owed to the resizes that have been committed, and have yet to switch.
   struct Promise {
     Seconds longest_step_s = 0;
     Seconds longest_work_s = 0;
-    Step step = 0;  ///< In which those times were promised.
+    Seconds to_switch_s = 0;
+    bool has_warned = false;  ///< That the switch is awaited for longer.
+    Step step = 0;            ///< In which those times were promised.
     std::vector<wire::Resize> resizes;
   };
   struct Stop {
@@ -68,7 +71,10 @@ class Pace {
     bool is_announced = false;
   };
 
+  std::vector<Follower> followers_of(const wire::Resize& resize) const;
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
+  static void count_waits_between_kernels(const wire::Resize& drain, Course& course,
+                                          std::vector<Follower>& followers);
   Conditions conditions_of(const wire::Resize& resize) const;
   void mark_the_needed(const wire::Resize& drain, Course& course,
                        std::vector<Follower>& followers) const;
@@ -83,6 +89,8 @@ class Pace {
   void tell_the_nodes();
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
   void renew_promise();
+  bool is_news_of_commit_on_its_way() const;
+  Seconds wait_for_the_news();
   bool is_promise_open() const;
   bool may_stand_still() const;
   void stand_still();

@@ -11,6 +11,7 @@
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
@@ -133,8 +134,8 @@ bool Planning::should_take_on_newcomers(const wire::Resize& resize) const {
          state_.context.job_time() > resize.began_at() + stall_budget(state_.context.settings());
 }
 
-/// How many there will be by the time that a newcomer is at work, if they keep coming as they have
-/// of late, up to the job's largest size. If fewer come, balancing tops up their shares.
+/// How many there will be by the time that a newcomer could pass tiles on, if they keep coming as
+/// they have of late, up to the job's largest size. If fewer come, balancing tops up their shares.
 /// See journal/regrowing.md.
 double Planning::nodes_in_regrow() const {
   const Seconds now = state_.context.job_time();
@@ -147,12 +148,14 @@ double Planning::nodes_in_regrow() const {
   }
   if (arrivals.empty()) return 0;
   const auto [first, last] = std::ranges::minmax(arrivals);
-  if (last < first + tuning::kLongestBurst) return 0;
-  const double per_s = static_cast<double>(arrivals.size() - 1) / (now - first);
-  const Seconds until_at_work = tuning::kStepsUntilAtWork * state_.tempo.usual_s();
+  const double per_s = last < first + tuning::kLongestBurst
+                           ? 0
+                           : static_cast<double>(arrivals.size() - 1) / (now - first);
+  const Seconds ahead_s = tuning::kStepsOfArrivals * state_.tempo.usual_s();
   const double largest = std::max<double>(state_.context.settings().nodes(), most_owners_);
-  return std::min({state_.draft().members_size() + per_s * until_at_work, largest,
-                   static_cast<double>(state_.context.tile_count())});
+  const double expected = std::max(state_.draft().members_size() + per_s * ahead_s,
+                                   tuning::kLeastRegrowth * owner_count(state_.draft().layout()));
+  return std::min({expected, largest, static_cast<double>(state_.context.tile_count())});
 }
 
 /// Its newcomers would get far more than their share among all who have come since. They would be
@@ -328,7 +331,8 @@ std::set<NodeId> Planning::newcomers_for_drain(const Resizes& going_on) const {
   for (const NodeId node : new_leavers(view, survey_, going_on))
     threads += view.member(node)->info().threads();
   std::multimap<Seconds, const wire::Member*> by_age;
-  for (const auto& member : view.record().members()) {
+  // By the draft: a join that has a drain planned again may not have been written yet.
+  for (const auto& member : state_.draft().members()) {
     if (!member.working() && may_be_given_tiles(member) &&
         !receives_in(going_on, member.info().id()))
       by_age.emplace(member.joined_at(), &member);
@@ -405,7 +409,26 @@ Situation Planning::situation_for(Aim aim, Situation situation, const Resizes& g
     const NodeId owner = owner_of(state_.draft().layout(), tile);
     if (owner_of(*in_force, tile) != owner) problem.frozen[tile] = true;
   }
+  const Seconds step_s = state_.tempo.usual_s();
+  const Seconds until_told =
+      state_.context.job_time() + tuning::kPlanToOwners - state_.order().cursor().issued_at();
+  if (step_s > tuning::kLongStep && until_told < tuning::kLastToBeChecked * step_s)
+    freeze_what_has_run(problem, until_told / step_s, waiting_newcomers().size());
   return situation;
+}
+
+/// In each, some node sends about a share. The latest leaver is the one that this plan is for.
+bool Planning::has_time_for_two_rounds() const {
+  const auto& context = state_.context;
+  Seconds due_at = -kNever;
+  for (const auto& member : state_.draft().members()) {
+    if (is_draining(member)) due_at = std::max(due_at, member.deadline());
+  }
+  const double share = static_cast<double>(context.engine().whole_bytes(0)) * context.tile_count() /
+                       owner_count(state_.draft().layout());
+  const Seconds round_s =
+      share / survey_.link_bytes_per_s() + (tuning::kStepsToLeave + 1) * state_.tempo.usual_s();
+  return context.job_time() + 2 * round_s < due_at;
 }
 
 void Planning::plan(Aim aim) {
@@ -420,6 +443,7 @@ void Planning::plan(Aim aim) {
   Terms terms{.stall_budget_s = stall_budget(state_.context.settings()),
               .is_sparing = aim == Aim::kDrain ? state_.requests.are_a_stream() && !is_deep(state_)
                                                : has_drains(state_.draft())};
+  if (aim == Aim::kDrain) terms.has_time_for_two_rounds = has_time_for_two_rounds();
   if (aim == Aim::kWave) {
     terms.ration = uplinks_.ration(situation);
     terms.turns = turns_in(state_, situation);

@@ -73,6 +73,7 @@ class Planning {
     return {Premise(state_.draft()), state_.order().cursor().layout(), survey_.censuses()};
   }
   double nodes_in_regrow() const;
+  bool has_time_for_two_rounds() const;
   bool is_outgrown(const wire::Resize& wave) const;
   bool wants_newcomers(const wire::Resize& resize) const;
   bool has_room_beside(const wire::Resize& drain) const;

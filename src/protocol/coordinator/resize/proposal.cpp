@@ -146,6 +146,7 @@ std::optional<Rounds> plan_drain(const plan::Problem& problem, const Terms& term
   if (!terms.is_sparing || before > too_long) return Rounds{*owners};
   const auto traded = but_for_the_frozen(problem, plan::choose_owners_sparingly(problem));
   if (!traded || plan::step_time(problem, *traded) > too_long) return Rounds{*owners};
+  if (!terms.has_time_for_two_rounds) return Rounds{but_for_the_frozen(plain, traded).value()};
   const Seconds step_s = std::max(before, plan::step_time(problem, *traded));
   return in_rounds(problem, step_s + unnoticed, *traded);
 }
@@ -243,6 +244,25 @@ void allow_for_later_arrivals(plan::Problem& problem,
   const std::set owners(problem.owners.begin(), problem.owners.end());
   for (plan::NodeIndex node = 0; node < problem.nodes.size(); ++node) {
     if (!owners.contains(node)) problem.nodes[node].speed *= share;
+  }
+}
+
+void freeze_what_has_run(plan::Problem& problem, double done, std::size_t newcomers) {
+  std::vector<double> to_run(problem.nodes.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (!problem.frozen[tile]) to_run[problem.owners[tile]] += problem.work[tile];
+  }
+  const double share = std::reduce(problem.work.begin(), problem.work.end()) /
+                       std::max(problem.expected_nodes, static_cast<double>(problem.nodes.size()));
+  const double left = (1 - done) * std::reduce(to_run.begin(), to_run.end());
+  if (static_cast<double>(newcomers) * share > tuning::kMostOfWhatIsLeft * left) return;
+  for (double& work : to_run) work *= done;
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    double& work = to_run[problem.owners[tile]];
+    const bool has_shadow = !problem.shadows.empty() && problem.shadows[tile] != plan::kNobody;
+    if (problem.frozen[tile] || has_shadow || work <= 0) continue;
+    work -= problem.work[tile];
+    problem.frozen[tile] = true;
   }
 }
 

@@ -26,6 +26,8 @@ inline constexpr double kSeedAgeWithTimeToSpare = 1;
 /// What balancing may add to a superstep, while nodes compute both what they give and what they
 /// get.
 inline constexpr double kMostOverlap = 0.35;
+/// By which a receiver that takes on another's seeds may be slower than three quarters of them.
+inline constexpr double kMostAddedByRedeal = 0.5;
 
 // ---- Ratios.
 
@@ -40,6 +42,9 @@ inline constexpr double kMostBytesOnPreemptible = 1.05;
 /// Of a wave's moves: if a drain would take more, it takes the wave's newcomers too.
 inline constexpr double kMostTakenFromWave = 0.25;
 
+/// Of a receiver's kernels' time: the most that is put down to its waits between them.
+inline constexpr double kMostBetweenKernels = 0.08;
+
 /// Machines differ twofold. Beyond this a newcomer is sick, however small its share.
 inline constexpr double kCrawlingSlowdown = 2.5;
 /// Of a superstep: a smaller change is not worth moving tiles for, nor refusing a newcomer for.
@@ -49,10 +54,17 @@ inline constexpr double kSpareBelow = 0.7;
 /// Of an even share: the least that a newcomer is given, however many are expected after it,
 /// unless the job is growing back to a size that it has had.
 inline constexpr double kLeastEarlyShare = 0.85;
+/// Of its owners: a job that is growing back expects at least so many nodes. Its first newcomers
+/// then have time to spare, and so can be checked in the superstep in which they are seeded.
+inline constexpr double kLeastRegrowth = 2;
 /// A wave is planned again once there are so many times the nodes that it was planned for, unless
 /// it has this much of its seeds. See journal/regrowing.md.
 inline constexpr double kGrowthThatOutdatesAWave = 1.25;
 inline constexpr double kNearlySeeded = 0.7;
+/// Of a long superstep: a wave that begins later cannot be seeded and checked in it. An earlier one
+/// keeps to the tiles that have yet to run, if it needs no more than the second part of those.
+inline constexpr double kLastToBeChecked = 0.65;
+inline constexpr double kMostOfWhatIsLeft = 0.7;
 /// Of the best rate that newcomers have had across an uplink: above the first it can serve more of
 /// them, and below the second it has too many.
 inline constexpr double kUplinkKeepsUp = 0.8;
@@ -73,6 +85,8 @@ inline constexpr int kWaves = 16;
 
 /// From a newcomer's plan to its switch: the rest of one, and one in which it is checked.
 inline constexpr double kStepsUntilAtWork = 2;
+/// Until it could have passed tiles on to those who come after it.
+inline constexpr double kStepsOfArrivals = 2 * kStepsUntilAtWork;
 /// A node must be too slow for this many, and a stall budget, before anything is done about it.
 inline constexpr double kStepsToConvict = 2;
 /// A future owner whose debt has not fallen for this many, and as many stall budgets, never will.
@@ -87,10 +101,14 @@ inline constexpr Seconds kLongestBurst = 1.5;
 /// Once a newcomer has waited so long, it starts without those of its wave that are still seeding.
 /// Each such commit makes a layout, so they are the second time apart.
 inline constexpr Seconds kWaitForWave = 30;
+/// From the start of a plan until the owners have heard of it.
+inline constexpr Seconds kPlanToOwners = 1;
 inline constexpr Seconds kBetweenSplits = 2;
 /// A superstep that takes longer has time for a newcomer's seeds and their check. It is then worth
 /// replays and a layout of their own to start some newcomers a boundary sooner.
 inline constexpr Seconds kLongStep = 10;
+/// From a receiver's last report to when it has the record that takes seeds from it.
+inline constexpr Seconds kTimeToHearOfRedeal = 1;
 /// Nodes keep arriving if more than one burst of them has come within this time.
 inline constexpr Seconds kArrivingOfLate = 20;
 /// The next wave gathers its newcomers this much longer for each that is under way.

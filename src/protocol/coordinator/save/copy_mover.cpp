@@ -5,8 +5,10 @@
 
 #include "protocol/coordinator/save/copy_plan.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/state/backlogs.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/coordinator/state/drains.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -33,6 +35,16 @@ Seconds turn_of(const wire::CopyMove& move, const wire::Record& record) {
   return move.due();
 }
 
+/// It is the cut of a deep drain, or of a recovery that has done without the leavers.
+bool is_fetched_from_leavers(const CoordinatorState& state, const wire::Goal& goal) {
+  if (is_repair(goal)) return !state.context.record().restore().holders().empty();
+  const auto source = state.context.layout(goal.source_layout());
+  return source && is_deep_drain(*source, [&](NodeId node) {
+           const auto* member = state.context.view().member(node);
+           return member == nullptr || is_draining(*member);
+         });
+}
+
 }  // namespace
 
 void CopyMover::review() {
@@ -55,6 +67,12 @@ void CopyMover::review() {
   }
   watch(order.kept());
   watch(order.next());
+  if (has_leavers(state_.draft()) &&
+      state_.context.has_passed(looked_for_slow_at_ + tuning::kBetweenLooksAtBacklogs)) {
+    looked_for_slow_at_ = state_.context.now();
+    find_slow_keepers(order.kept());
+    find_slow_keepers(order.next());
+  }
   // From here on the view can stand for the draft.
   if (state_.record_writer.is_settled() && is_target_final(state_.context.view())) plan();
 }
@@ -63,18 +81,24 @@ bool CopyMover::has_moves_for(const wire::Goal& goal) const {
   return std::ranges::count(state_.draft().copy_moves(), goal.cut(), &wire::CopyMove::cut) > 0;
 }
 
+bool CopyMover::has_slow_keeper(const wire::Goal& goal) const {
+  const auto course = courses_.find(goal.cut());
+  return course != courses_.end() && !course->second.slow_keepers.empty();
+}
+
 CopyMover::Bar CopyMover::bar_to(const wire::Goal& goal) const {
   const auto course = courses_.find(goal.cut());
   return course == courses_.end() ? Bar::kNone : course->second.bar;
 }
 
-/// A deep drain's cut has stand-ins of its own until it is kept. Copies that have begun to move go
-/// on moving, however many of that layout's nodes go in the end.
+/// A deep drain's cut has stand-ins of its own until it is kept, unless a keeper is slow. Copies
+/// that have begun to move go on moving, however many of that layout's nodes go in the end.
 bool CopyMover::is_movable(const wire::Goal& goal) const {
   const auto layout = state_.context.layout(goal.layout());
   const bool is_kept = &goal == &state_.order().kept();
   return layout && layout->nodes_size() > 1 && bar_to(goal) == Bar::kNone &&
-         (is_kept ? !state_.has_flawed_save() : goal.layout() == goal.source_layout()) &&
+         (is_kept ? !state_.has_flawed_save()
+                  : goal.layout() == goal.source_layout() || has_slow_keeper(goal)) &&
          (goal.is_moving() || !is_deep_drain(state_.context.view(), *layout));
 }
 
@@ -108,6 +132,29 @@ void CopyMover::watch(const wire::Goal& goal) {
   if (state_.context.has_passed(course.progressed_at + patience)) course.bar = Bar::kStuck;
 }
 
+/// Leavers need their tiles on two other nodes, and those need not be the keepers.
+void CopyMover::find_slow_keepers(const wire::Goal& goal) {
+  const auto layout = state_.context.layout(goal.layout());
+  if (!goal.is_open() || !layout || goal.layout() > state_.order().cursor().layout() ||
+      has_tiles_on_leavers(state_.context.view(), *layout) ||
+      !is_fetched_from_leavers(state_, goal))
+    return;
+  Backlogs backlogs;
+  for (TileId tile = 0; tile < state_.context.tile_count(); ++tile) {
+    const NodeId keeper = keeper_of(*layout, tile);
+    const Seconds crossing_s =
+        static_cast<double>(state_.context.engine().whole_bytes(tile)) / survey_.link_bytes_per_s();
+    backlogs[keeper].whole_s += crossing_s;
+    if (!state_.catalog.holds(keeper, cut_of(goal), tile)) backlogs[keeper].left_s += crossing_s;
+  }
+  const auto usual_s = most_usual_backlog(backlogs, stall_budget(state_.context.settings()));
+  for (const auto& [node, backlog] : backlogs) {
+    if (backlog.left_s > usual_s.value_or(kNever) &&
+        courses_[goal.cut()].slow_keepers.insert(node).second)
+      planned_for_ = {};
+  }
+}
+
 void CopyMover::plan() {
   const auto& order = state_.order();
   const auto& record = state_.draft();
@@ -120,7 +167,8 @@ void CopyMover::plan() {
     if (goal->cut() == 0) continue;
     Bar& bar = courses_[goal->cut()].bar;
     if (bar == Bar::kNoPlace) bar = Bar::kNone;
-    if (is_movable(*goal) && !plan.add(*goal)) bar = Bar::kNoPlace;
+    if (is_movable(*goal) && !plan.add(*goal, courses_[goal->cut()].slow_keepers))
+      bar = Bar::kNoPlace;
   }
   // Those that are done or void can wait for the next change.
   if (plan.has_new_moves() || (plan.moves().empty() && !record.copy_moves().empty()))
