@@ -26,7 +26,7 @@ That needs small variables to be protected too, which used to share their pages 
 
 ## Writes beside frozen memory
 
-A mutex, a count of references and a vouched counter may change, but share their pages with what may not. Those pages were first left open, so a brief change on them passed.
+A mutex, a count of references and a vouched counter on the heap may change, but share their pages with what may not. Those pages were first left open, so a brief change on them passed.
 
 | Option | Why not |
 |---|---|

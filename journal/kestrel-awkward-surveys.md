@@ -74,7 +74,7 @@ A step of 128 x 96 x 96 cells takes as long as before, with a PML of 8 cells and
 
 Of the first fifty of `awkward_survey()`, none is refused. The true model moves by under 1% in 47, and by 1.2 to 1.9% in three whose record has just four periods of the band, and hardly more of the source.
 Leaving out traces at a fifth of the taper's present share mended only one of those, took 9% of the faulted earth's traces, and refused a survey between wells. [A band now ends](bugs/the-shortest-records-move-the-true-model.md) where the taper explains its misfit.
-The gradient is within 2% of central differences in 49. In the last, no wave reaches the test's bumps in time, and the differences are rounding.
+The gradient is within 2% of central differences in 49. In the last, no wave reaches the test's bumps in time, and the differences are rounding: with eight times the step they agree to 0.5%, and for a bump where the waves go to 0.1%.
 
 ## What was not built
 

@@ -16,6 +16,8 @@ A linked program's blocks are frozen even if nothing points to them. That is not
 
 **A wrong guess.** That the address of `malloc` tells whose it is. Debian's Python has an entry of its own that only jumps on. Now the stand-in notes that it was called.
 
+**A crash that this caused.** An independent tester of the fix freed such a block by `ctypes.CDLL("libc.so.6").free`, which is the C library's own, and the job crashed. In a job, `dlsym` now gives the stand-in for the three calls that take a block.
+
 **Cost.** A library that keeps its scratch in such a block is now refused, as it is in C. Vouch for it, if no result depends on what a call has left there.
 
 **Limits.** [The manual](../../docs/variables.md#what-is-outside-the-freeze) lists what stays outside: a block to which nothing visible points, all blocks if another allocator is preloaded, and what compiled code writes to NumPy arrays beyond the first 256.

@@ -2,8 +2,10 @@
 
 #include <dlfcn.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <utility>
 #include <vector>
 
@@ -73,3 +75,51 @@ bool bellows::node::is_linked_into_program() {
 extern "C" void bellows_raise_fence() {
   bellows::node::raise_fence();
 }
+
+// A script may ask a library itself for free(), as by ctypes.CDLL("libc.so.6").free. That would
+// pass by the stand-in, and crash on a block of the program's heap.
+namespace {
+
+using LookUp = void*(void* library, const char* name);
+
+LookUp* real_look_up() {
+  static constinit std::atomic<LookUp*> found = nullptr;
+  if (found == nullptr)
+    found = reinterpret_cast<LookUp*>(dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.2.5"));
+  return found;
+}
+
+void* look_up_stand_in(void* library, const char* name) {
+  void* const behind = real_look_up()(RTLD_NEXT, name);
+  void* const found = real_look_up()(library, name);
+  return found == behind ? real_look_up()(RTLD_DEFAULT, name) : found;
+}
+
+}  // namespace
+
+extern "C" [[gnu::visibility("hidden")]] LookUp* bellows_choose_look_up(void* library,
+                                                                        const char* name) {
+  const auto is = [=](const char* other) { return std::strcmp(name, other) == 0; };
+  const bool takes_block = library != RTLD_NEXT && bellows::node::heap::was_opened() &&
+                           (is("free") || is("realloc") || is("malloc_usable_size"));
+  return takes_block ? look_up_stand_in : real_look_up();
+}
+
+// It jumps on, since the real one heeds who has called.
+asm(R"(
+  .pushsection .text
+  .globl dlsym
+  .type dlsym, @function
+dlsym:
+  endbr64
+  push %rdi
+  push %rsi
+  push %rsi
+  call bellows_choose_look_up
+  pop %rsi
+  pop %rsi
+  pop %rdi
+  jmp *%rax
+  .size dlsym, . - dlsym
+  .popsection
+)");

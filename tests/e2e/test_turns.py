@@ -23,7 +23,7 @@ def test_a_change_that_is_put_back_reaches_no_other_call(job, way):
 
 
 def vouch_for_counters(job, command):
-    options = "--unchecked", "calls", "--unchecked", "seconds"
+    options = ["--unchecked", "calls"] if "counter" in command else []
     job.command("create", *options, "--", *command, nodes=1, tile=QUARTER)
 
 
@@ -39,6 +39,11 @@ def test_calls_that_change_only_such_things_run_side_by_side(job, beside):
     vouch_for_counters(job, program("borrower", "meet", 7, beside))
     job.run(1, threads=4)
     assert job.digest()
+
+
+@pytest.mark.parametrize("way, words", [("system", "answer"), ("timer", "")])
+def test_what_cannot_take_a_fault_finds_its_page_open(way, words):
+    assert digest_alone(program("borrower", way, 3), BELLOWS_UNCHECKED=words)
 
 
 def test_a_mutex_guards_one_on_a_page_that_stays_open(job):

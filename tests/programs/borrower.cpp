@@ -1,11 +1,13 @@
 // Kernels that change a rate, compute with it, and put it back. Usage: borrower WAY STEPS [BESIDE]
 
 #include <bellows/unchecked.h>
+#include <sys/prctl.h>
 
 #include <algorithm>
 #include <atomic>
 #include <bellows/bellows.hpp>
 #include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <cstdio>
 #include <memory>
@@ -25,8 +27,10 @@ struct alignas(256) {
   std::mutex mutex;
   double rate = 1;
 } shared;
-std::atomic<long> calls = 1;
-double seconds = 1;
+int answer = -1;  ///< Linux writes to it.
+/// These share one too.
+auto* const calls = new std::atomic<long>;
+auto* const rate_beside_calls = new double(1);
 
 /// Its page cannot be protected.
 void share_with_processes(std::mutex& mutex) {
@@ -36,19 +40,33 @@ void share_with_processes(std::mutex& mutex) {
   pthread_mutex_init(mutex.native_handle(), &how);
 }
 
+/// The timer's thread has all signals blocked.
+void lock_on_a_timers_thread() {
+  BELLOWS_UNCHECKED_VARIABLE static std::atomic<bool> has_rung;
+  sigevent how{};
+  how.sigev_notify = SIGEV_THREAD;
+  how.sigev_notify_function = [](sigval) {
+    shared.mutex.lock(), shared.mutex.unlock(), has_rung = true;
+  };
+  timer_t timer{};
+  const itimerspec soon{.it_value = {.tv_nsec = 1000}};
+  if (timer_create(CLOCK_MONOTONIC, &how, &timer) != 0) return;  // As in a copy.
+  timer_settime(timer, 0, &soon, nullptr);
+  while (!has_rung) std::this_thread::yield();
+}
+
 /// Writes to what may change, but lies beside a rate. Gives that rate.
 double& write_beside(const std::string& what, const std::shared_ptr<double>& owner) {
   for (int round = what == "busy" ? 1000 : 2; round > 0; --round) {
     if (what == "counter") {
-      ++calls;
-      std::atomic_ref(seconds).store(round, std::memory_order_relaxed);
+      ++*calls;
     } else if (what == "owner") {
       const volatile auto copy = owner;
     } else {
       const std::lock_guard lock(shared.mutex);
     }
   }
-  return what == "owner" ? *owner : shared.rate;
+  return what == "owner" ? *owner : what == "counter" ? *rate_beside_calls : shared.rate;
 }
 
 /// Returns once two calls are running side by side. Before that, calls are long enough to be
@@ -151,6 +169,9 @@ int main(int count, char** words) {
   });
   program.loop([&](auto& loop) {
     loop.run(add);
+    if (way == "timer") lock_on_a_timers_thread();
+    if (way == "system" && prctl(PR_GET_PDEATHSIG, &answer) != 0)
+      throw std::runtime_error("EFAULT");
 #ifdef WITH_HDF5
     loop.snapshot(u);
     use_hdf5_and_close_it();

@@ -34,6 +34,8 @@ if way in ("handle", "address", "reads-c"):
     library.store_in.argtypes = library.read_from.argtypes = [ctypes.c_void_p]
     library.read_from.restype = ctypes.c_double
     models = [library.make_model()]
+if way == "reads-c":  # The C library's own handle leads past all stand-ins.
+    ctypes.CDLL("libc.so.6").free(ctypes.c_void_p(library.make_model()))
 if way == "spline":
     from scipy.interpolate import CubicSpline
 

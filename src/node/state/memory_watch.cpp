@@ -139,6 +139,9 @@ void MemoryWatch::before_writing(Address begin, Address end) {
 }
 
 void MemoryWatch::note_lock(Address begin, Address end) {
+  // Such a thread may be unable to take a fault, as is one that the C library starts for a timer.
+  if (own_seat_ == nullptr && shared_.guards(begin, end))
+    shared_.open(begin, end, Opening::kForGood);
   if (shared_.is_frozen(begin)) {
     const std::lock_guard held(adding_lock_);
     if (shared_.is_frozen(begin)) locks_.add(reinterpret_cast<void*>(begin), end - begin);

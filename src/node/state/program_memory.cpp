@@ -279,8 +279,7 @@ std::vector<Range> ProgramMemory::find_ranges() const {
   return std::move(search.found);
 }
 
-// The system may fill a struct or a buffer that is vouched for, which fails on a protected page. A
-// sanitizer may write beside any variable.
+// The system may write to a variable that is vouched for, and a sanitizer to anything beside one.
 std::set<Address> ProgramMemory::find_edges() const {
   std::set<Address> edges;
   if (heap::has_sanitizer()) return edges;
@@ -294,7 +293,7 @@ std::set<Address> ProgramMemory::find_edges() const {
     for (const Address page : ends_of(one)) edges.insert(page);
   }
   for (const Variable& one : vouched_) {
-    if (one.end - one.begin <= kWordBytes) continue;
+    if (one.kind == Variable::Kind::kHandle) continue;
     for (const Address page : ends_of(one)) edges.erase(page);
   }
   for (const Variable& one : frozen_) {
