@@ -315,8 +315,7 @@ bool Releaser::may_go(const wire::Member& leaver) {
   give_up_next_save_for(leaver);
   if (has_no_tiles(node) && can_saves_spare(node) && last_copy_.is_safe_without(node)) return true;
   if (is_out_of_time(leaver) && !may_own_tiles(leaver) && can_saves_spare(node)) stop_writing(node);
-  // On full links, the ledger and the tree can take over a second to let it know.
-  const bool is_overdue = state_.context.job_time() >= leaver.deadline() - 2 * tuning::kExitMargin;
+  const bool is_overdue = state_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
   return is_overdue && state_.is_save_on_disk() && release_exposed(leaver);
 }
 
