@@ -51,3 +51,56 @@ It gave 77% with none killed. With `"link_mbit": 7.5` and `"latency_s": 0.02` it
   A leaver that is asked for early in a save sends its tiles twice, so 43 tiles are the most that 30 s allow. Leavers had 45 to 50, so the real scene lay just over a cliff, and the simulated one just short of it.
 - **Its news is instant.** Real news of a commit took 0.1 to 0.3 s in the median, and up to 8 s. In later runs the stable nodes, which are the tree's inner nodes, dropped 2 to 12% of their packets, and each new tree needs new connections. A crowded processor makes it worse.
 - **It has no spot checks,** so its costs are exact.
+
+## After: the target is still missed
+
+**No run had both no kill and 70%.** None was made on a quiet machine. The final code ran beside the whole test suite, which took the processors and at times stalled the disk for 20 to 30 s.
+Run A is of a little earlier code, which lacked the fix for [leavers with no tiles](bugs/a-leaver-with-no-tiles-was-killed.md). The script checks no digest.
+
+| | 2ff7653a | Run A | Final 1 | Final 2 | Final 3 |
+|---|--:|--:|--:|--:|--:|
+| The machine's load, in the median, on 32 cores | 308 | 72 | 305 | 308 | 108 |
+| **Useful** | **-4** | **61.4** | **53.5** | **53.0** | **63.3** |
+| Supersteps that a rollback undid | all | 9.3 | 10.6 | 10.1 | 7.7 |
+| Recovering | 12.8 | 3.8 | 5.3 | 7.6 | 3.6 |
+| Waiting for the node with the most work | | 11.2 | 14.2 | 12.4 | 10.9 |
+| Spot checks and kernels that overran, and waiting for them | | 1.5 | 4.0 | 3.3 | 1.8 |
+| Waiting for faces, shadows, news or the barrier | | 8.8 | 8.1 | 9.8 | 9.2 |
+| Shadows, and nodes with no tiles | | 4.0 | 4.3 | 3.8 | 3.7 |
+| Nodes killed despite their notice | 17 | 4 | 11 | 12 | 1 |
+| Rollbacks, with the crash's | 14 | 3 | 3 | 4 | 2 |
+| The longest time between saves (s) | 326 | 62 | 80 | 86 | 75 |
+| A release's last seed: median, 90% (s) | | 12.3, 16.8 | 13.9, 18.9 | 12.0, 16.9 | 12.3, 16.1 |
+| Its switch | | 17.1, 23.9 | 21.5, 28.6 | 19.4, 25.2 | 18.5, 24.7 |
+| Its exit | | 24.5, 29.5 | 27.0, 30.1 | 23.5, 30.1 | 24.1, 28.4 |
+
+In Final 1 and 2, six and seven of the kills were the burst's leavers, who were released in their last half second or just after it. Those two had three to four times the load of the runs before the changes. Only Final 3 had a load like theirs.
+One other scene ran on the final code: 32 nodes with an even load, a request every 17 s, for 306 s. It gave 72% with none killed, at a load of 290.
+
+### What each change gained
+
+Whole runs differ too much to tell changes apart, so each is shown by the figure that it acts on.
+
+| Change | Before | After |
+|---|---|---|
+| [Checks are no part of a tile's cost](bugs/a-spot-check-counted-as-a-tiles-cost.md) | 4.7 to 5.5 s a superstep at rest | 4.1 to 4.3 s |
+| [Checks are priced by the tile](bugs/spot-checks-tripled-a-superstep.md) | Supersteps of 9 to 14 s at 8, 13, 32 and 34 | None. Those at 4, 16 and 64 remain |
+| [Light preemptible nodes](light-preemptible-nodes.md) | The last seed at 15 s, and saves of 45 s | 12.5 s, and 30 to 38 s |
+| [A boundary waits for a commit's news](bugs/a-committed-drain-missed-its-boundary.md) | 3 to 4.5 s from the median commit to the median switch | 2.2 s in run A |
+| [One round, and a shadow that can catch up](bugs/a-costly-tile-made-its-leaver-late.md) | A kill in the first minute of four runs in four | None in eight |
+| [Moving copies hold up no save](bugs/moving-copies-held-up-the-next-save.md) | Up to a minute with no save under way | 3 to 12 s |
+| [Idle preemptible nodes get costly tiles](bugs/balancing-misjudged-preemptible-nodes.md) | 4.9 s a superstep, by the plan | 4.5 s, from the same inputs |
+
+The simulated story of `Stream.OnTightLinksWithSlowNewsNobodyIsKilled` went from -23% with 3 killed to 75% with none. **Where nobody was killed before, the changes cost 3 to 8 points** in two simulated scenes, since supersteps now wait for leavers.
+
+**What failed.** We gave balancing beside drains the urgency of a drain, because its seeds trickled behind a save for up to 45 s. Two real half runs were no quicker, and a simulated one made half as many saves.
+
+### What stands in the way
+
+1. **A costly tile with no newcomer to take it,** 11 to 14%. Its taker needs 6.5 s a superstep until it has sent 35 cheap tiles away. That takes 15 to 55 s, and only one balancing runs at a time. It holds for the first minute, and again after the burst and the crash.
+2. **Slow news,** 8 to 10%, and most kills. One in ten new layouts took over 3.5 s to reach all nodes, also with half of our cores idle. The tree and the ledger's connection share the stable nodes' links, whose queues overflow in a save.
+3. **The crash,** about 9%. Saves take 35 to 60 s, so this is near its limit while all copies go to 16 links.
+4. **Copies that leave late.** A leaver's last copies often take 10 s after its switch. It then goes exposed, 2 s before its deadline, and any hiccup of the disk or the ledger makes it late.
+5. **A stop that lets one superstep too many pass.** Twice the job stood still with 7 to 8 s left, committed, and did not switch before the kill. In the one that we traced, a superstep to check the shadows had been let go just as the commit was made.
+
+Without 1 and 2 the scene would be near 80%. None of these has a test.
