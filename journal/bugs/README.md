@@ -10,6 +10,10 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [Two silent holders that wake after the wait are not used](holders-that-wake-too-late.md).
 
+### A log can get a draft twice, or not at all
+
+- [Beyond 1,024 drafts that wait at once](over-a-thousand-waiting-drafts-go-by-their-supersteps.md).
+
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.

@@ -195,7 +195,19 @@ void race_with_helpers(auto& loop, const auto& phase) {
   }
 }
 
+/// The flag stands for helpers that are quick. Without it they are never done.
+void run_with_backlog(auto& loop, const auto& phase) {
+  const bool is_quick = fs::exists("helper.flag");
+  loop.run(phase);
+  for (int nth = 0; nth < 1100; ++nth) {
+    const std::string path = loop.append("log");
+    if (is_quick) std::ofstream(path) << nth << '\n';
+  }
+  for (;;) std::ofstream(loop.run(phase).append("steps")) << loop.step() << '\n';
+}
+
 void iterate(const std::string& habit, auto& loop, const auto& phase) {
+  if (habit == "backlog") return run_with_backlog(loop, phase);
   if (habit == "racing") return race_with_helpers(loop, phase);
   if (habit.starts_with("late-")) return run_beside_helper(habit, loop, phase);
   loop.run(phase);
