@@ -14,7 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kAtWork = "at-work";
 constexpr const char* kOriginal = "original";
-constexpr const char* kLostOriginal = "lost-original";
+constexpr const char* kDistantOriginal = "distant-original";
+constexpr const char* kOtherArguments = "other-arguments";
 constexpr const char* kSucceeded = "succeeded";
 constexpr Seconds kPollGap = 0.03;
 
@@ -52,13 +53,18 @@ std::string AfterRun::original() const {
   return store::read_file(*store::posix_disk(folder_), kOriginal).value_or("");
 }
 
-void AfterRun::note_lost_original(const std::string& path) const {
-  if (fs::exists(folder_))
-    store::replace_file(*store::posix_disk(folder_), kLostOriginal, "new", path);
+void AfterRun::note_distant_original(const std::string& path, bool has_other_arguments) const {
+  if (!fs::exists(folder_)) return;
+  if (has_other_arguments) make_mark(folder_ / kOtherArguments);
+  store::replace_file(*store::posix_disk(folder_), kDistantOriginal, "new", path);
 }
 
-std::string AfterRun::lost_original() const {
-  return store::read_file(*store::posix_disk(folder_), kLostOriginal).value_or("");
+std::string AfterRun::distant_original() const {
+  return store::read_file(*store::posix_disk(folder_), kDistantOriginal).value_or("");
+}
+
+bool AfterRun::has_other_arguments() const {
+  return std::ranges::count(marks_in(folder_), kOtherArguments) > 0;
 }
 
 bool AfterRun::is_owed() const try {

@@ -24,9 +24,11 @@ class AfterRun {
   void note_original(const std::string& path) const;
   /// Empty if there is none.
   std::string original() const;
-  /// The same for one that was there, and cannot be found. That code then has an overseer.
-  void note_lost_original(const std::string& path) const;
-  std::string lost_original() const;
+  /// For one that cannot be found, or once the copy `has_other_arguments`. That code is then free,
+  /// but has an overseer. Where none can be had, only the first is held behind the fence.
+  void note_distant_original(const std::string& path, bool has_other_arguments) const;
+  std::string distant_original() const;
+  bool has_other_arguments() const;
 
   /// Whether no attempt has succeeded yet. False for an older program, or if JOB cannot be read.
   bool is_owed() const;

@@ -183,7 +183,8 @@ int run_closing_process(const Options& options, std::uint32_t attempt) {
   int exit_code = EXIT_SUCCESS;
   const AfterRun record(folder.way(), *job);
   const std::string original = record.original();
-  const std::string lost = record.lost_original();
+  const std::string distant = record.distant_original();
+  const bool may_go_unseen = distant.empty() || record.has_other_arguments();
   const auto run = [&](const std::string& spared) {
     return wait_for(spawn_closing_process(*job, options, spared));
   };
@@ -191,8 +192,9 @@ int run_closing_process(const Options& options, std::uint32_t attempt) {
     watchdog::holds_nothing(EXIT_SUCCESS,
                             "the node is wanted back, so the code after run() is cut off");
     const int status = outside_fence([&] {
-      if (!original.empty() || lost.empty()) return run(original);
-      return can_oversee() ? oversee(folder.way(), [&] { return run(""); }) : run(lost);
+      if (!original.empty() || distant.empty()) return run(original);
+      if (can_oversee()) return oversee(folder.way(), [&] { return run(""); });
+      return run(may_go_unseen ? "" : distant);
     });
     allow_for_job();
     if (status != 0) exit_code = explain_failure(status);

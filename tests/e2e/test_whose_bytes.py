@@ -193,8 +193,8 @@ def copy_and_move_far(job, new_job, command):
     return copy
 
 
-@pytest.mark.parametrize("is_amended", [False, True])
-def test_those_of_one_that_was_moved_far_are_set_aside_first(job, new_job, home, is_amended):
+@pytest.mark.parametrize("amended_to", [None, 10, 20])
+def test_those_of_one_that_was_moved_far_are_set_aside_first(job, new_job, home, amended_to):
     command = "cd out && echo new >cut && rm gone && echo new >own && mv own covered"
     command += " && mv moved elsewhere && echo new >elsewhere && echo new >linked"
     copy = copy_and_move_far(job, new_job, command)
@@ -203,8 +203,8 @@ def test_those_of_one_that_was_moved_far_are_set_aside_first(job, new_job, home,
     for name in names:
         (home / name).write_text(f"the original's {name}")
     (home / "out/linked").symlink_to("../target")
-    if is_amended:
-        copy.command("amend", "--", *program("closer", 10, command))
+    if amended_to:
+        copy.command("amend", "--", *program("closer", amended_to, command))
     run = copy.attempt("run", nodes=1, threads=1)
     assert run.returncode == 0, run.stderr
     aside = copy.path / "superseded-files/after-run"

@@ -213,20 +213,21 @@ void go_on_sparing_original(const Job& job, const Job& amended) {
   const auto arguments = [](const Job& one) {
     return one.settings.command() | std::views::drop(1);
   };
-  if (job.settings.directory() != amended.settings.directory() ||
-      !std::ranges::equal(arguments(job), arguments(amended)))
-    return;
+  if (job.settings.directory() != amended.settings.directory()) return;
+  const bool is_alike = std::ranges::equal(arguments(job), arguments(amended));
   const node::AfterRun before = job.after_run();
   const node::AfterRun after(job.folder.way(), amended.settings);
   const fs::path original =
       job.is_copy ? find_original(job).value_or("") : fs::path(before.original());
   std::error_code absent;
-  if (!original.empty() && fs::exists(original / kKey, absent))
+  if (is_alike && !original.empty() && fs::exists(original / kKey, absent))
     return after.note_original(original);
-  const std::string lost = job.is_copy        ? job.settings.home().path()
-                           : original.empty() ? before.lost_original()
-                                              : original.native();
-  if (!lost.empty()) after.note_lost_original(lost);
+  // Other arguments need not mean other names for its outputs.
+  const std::string distant = job.is_copy        ? job.settings.home().path()
+                              : original.empty() ? before.distant_original()
+                                                 : original.native();
+  if (!distant.empty())
+    after.note_distant_original(distant, !is_alike || before.has_other_arguments());
 }
 
 void check_may_become_own(const Job& copy) {
@@ -248,7 +249,8 @@ void make_own(Job& copy, const JobLock& lock) {
   check_may_become_own(copy);
   remember_restore(copy);
   const std::optional<fs::path> now = find_original(copy);
-  now ? copy.after_run().note_original(*now) : copy.after_run().note_lost_original(original);
+  now ? copy.after_run().note_original(*now)
+      : copy.after_run().note_distant_original(original, false);
   fs::remove_all(ledger::ledger_folder(copy.folder.way()));
   fs::remove_all(copy.folder.way() /
                  "credentials");  // In a copy made of hard links, they are shared.

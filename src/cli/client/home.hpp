@@ -46,7 +46,7 @@ std::string unique_name();
 bool is_original_there(const Job& copy);
 
 /// An amendment that keeps a copy's working folder and arguments leaves its code after run() behind
-/// the fence. Throws Error.
+/// the fence. One that keeps only the folder leaves it an overseer. Throws Error.
 void go_on_sparing_original(const Job& job, const Job& amended);
 
 /// Throws Error if the copy shares a folder, or turns out to be the running original.

@@ -72,7 +72,7 @@ void see_to_files_of_backup(const Job& job) {
 
 void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) {
   await_or_run(job, std::move(node), may_repeat);
-  if (job.after_run().lost_original().empty() || !job.disk->size(store::kChangedAfterRunFolder))
+  if (job.after_run().distant_original().empty() || !job.disk->size(store::kChangedAfterRunFolder))
     return;
   complain(fmt::format(
       "warning: this job is a copy, and its code after run() has changed files that may be the "
