@@ -39,6 +39,8 @@ The two can disagree about *when*, and that matters once the history goes back:
 - That a recovery may insist on that correction. A tester's script hides an old file of the history, and the resume then waited for good. It now goes on with the checkpoint's own list.
 - That "closed" is plain. `np.savetxt` makes its file, closes it and opens it again, and a helper could be caught between the two. So a helper's draft that is empty waits. One that is opened again as it is handed in stops the program, as any path does that is used again.
 
+A second tester then found [three more](bugs/a-helpers-draft-was-taken-too-eagerly.md).
+
 ## What shows it
 
 `DraftsOnce`, in `protocol_test`, joins the real loop, event log and publisher. Every run of an iteration closes its drafts at other supersteps, through rollbacks, handovers with and without arrears, the loss of all nodes, and amendments.

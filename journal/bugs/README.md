@@ -645,6 +645,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [A copy's code after `run()` could destroy the results of an original that had moved far](an-original-that-has-moved-far-is-not-spared.md)
 - [Without hard links, what was added through an open log was lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md)
 - [A log that was cut after its job had finished was not made again](a-finished-jobs-cut-log-was-not-made-again.md)
+- [Handing in a helper's draft at once broke three things](a-helpers-draft-was-taken-too-eagerly.md)
 - [`select` failed on a draft](select-failed-on-a-draft.md)
 - [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)
 - [Kernels on two threads read each other's scratch](kernels-read-each-others-scratch.md)

@@ -18,6 +18,6 @@ At first an amendment with other arguments lifted the overseer, as it lifts the 
 | Set aside from within the fence | A command inherits the filter but no handler, and most results are made by commands |
 | **Set aside from outside, by a listener** | Chosen |
 
-**Costs.** Each file that was there is copied once for each attempt. That code cannot gain rights by `setuid`. A command that it leaves in the background is answered by a small process that sets nothing more aside. Before Linux 5.8, or under a container's own listener, the code stays behind the fence, as if the original had been found, and other arguments lift that.
+**Costs.** Each file that was there is copied once for each attempt. A signal can interrupt a held call in the moment before the overseer takes it up, and before Linux 5.19 during the copy too. That code cannot gain rights by `setuid`. A command that it leaves in the background is answered by a small process that sets nothing more aside. Before Linux 5.8, or under a container's own listener, the code stays behind the fence, as if the original had been found, and other arguments lift that.
 
 **Test.** `test_those_of_one_that_was_moved_far_are_set_aside_first` and the one after it, in `tests/e2e/test_whose_bytes.py`.

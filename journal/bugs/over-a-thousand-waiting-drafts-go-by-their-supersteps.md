@@ -4,6 +4,7 @@
 
 **How it shows.** Over 1,024 of the loop's drafts are unclosed at one superstep. The job rolls back, and a helper closes one of the later ones on the other side of the history's end than in the first run. The log then has those bytes twice, or lacks them.
 The same could happen to any draft if a checkpoint was written in such a repeat, and the history cannot be read when the job later goes back to that.
+And by reading: if a rollback comes while an overtaken replacement still waits, and the repeat's helper is quicker, the older version can take the name.
 
 **Cause.** Every batch of the history repeats the list of those that wait, so it has a bound. The others are dropped by their superstep.
 

@@ -76,12 +76,12 @@ const std::string& Drafts::open(FileKind kind, std::string_view name,
   return paths_.emplace_front(draft.file->path());
 }
 
-std::optional<std::uint64_t> Drafts::size_if_closed(const Draft& draft, Occasion occasion) {
+std::optional<DraftFile::Look> Drafts::look_if_closed(const Draft& draft, Occasion occasion) {
   using enum DraftFile::State;
   const DraftFile::Look look = draft.file->look(occasion != Occasion::kSuperstep);
   if (look.state == kAbsent && occasion == Occasion::kSuperstep)
     draft.refuse_beside(draft.file->stray());
-  return look.state == kClosed ? std::optional(look.bytes) : std::nullopt;
+  return look.state == kClosed ? std::optional(look) : std::nullopt;
 }
 
 void Drafts::pass_over(Draft& draft, Occasion occasion, std::vector<std::string>& records) {
@@ -98,20 +98,31 @@ std::vector<std::string> Drafts::take_closed(Occasion occasion, const Numbers& o
                                              const Fill& fill) try {
   if (failure_) std::rethrow_exception(failure_);
   std::vector<std::string> records;
+  std::vector<Draft*> passed;
   for (Draft& draft : waiting_) {
     const bool stays = occasion != Occasion::kEnd && owed.contains(draft.number);
-    const auto bytes = stays ? std::nullopt : size_if_closed(draft, occasion);
-    if (!bytes) {
+    const auto look = stays ? std::nullopt : look_if_closed(draft, occasion);
+    if (!look) {
       pass_over(draft, occasion, records);
+      passed.push_back(&draft);
       continue;
     }
-    if (!draft.is_handed_in) {
+    if (look->is_shared) draft.file->seal();
+    if (draft.is_overtaken && look->is_shared) {
+      pass_over(draft, Occasion::kEnd, records);
+    } else if (!draft.is_handed_in) {
       wire::Event record = draft.event(word_for(draft.kind));
-      record.set_bytes(*bytes);
+      record.set_bytes(look->bytes);
       fill(draft, record);
       records.push_back(wire::as_line(record));
     }
-    draft.refuse_beside(std::exchange(draft.file, nullptr)->remove());
+    for (Draft* const earlier : passed)
+      earlier->is_overtaken |= draft.kind == FileKind::kReplace && earlier->name == draft.name;
+    if (look->is_shared) {
+      spent_.push_back({draft.kind, draft.name, std::exchange(draft.file, nullptr)});
+    } else {
+      draft.refuse_beside(std::exchange(draft.file, nullptr)->remove());
+    }
   }
   std::erase_if(waiting_, [](const Draft& draft) { return draft.file == nullptr; });
   return records;
@@ -180,6 +191,7 @@ void Drafts::finish() {
         draft.request()));
   }
   for (const Draft& draft : waiting_) draft.refuse_beside(draft.file->remove());
+  for (const Draft& draft : spent_) draft.refuse_beside(draft.file->remove());
   *this = {};
 }
 

@@ -32,6 +32,7 @@ class DraftFile {
   struct Look {
     State state = State::kAbsent;
     std::uint64_t bytes = 0;  ///< If it is closed.
+    bool is_shared = false;   ///< Likewise: a helper may still have a hand in it.
   };
 
   virtual ~DraftFile() = default;
@@ -40,6 +41,8 @@ class DraftFile {
   /// Only `at_last` does it wait for a child of the program. It throws if a call on the file may
   /// have failed.
   virtual Look look(bool at_last) = 0;
+  /// It has been found closed, and may not be written again.
+  virtual void seal() {}
   virtual Bytes read() = 0;
   /// Copies it to where it outlives this node, and has `record` say where that is.
   virtual void stage(Step step, wire::Event& record) = 0;
@@ -111,6 +114,7 @@ class Drafts {
     std::uint64_t number = 0;
     bool has_waited = false;
     bool is_handed_in = false;  ///< By an earlier run.
+    bool is_overtaken = false;  ///< A later replacement of that name has been handed in.
 
     std::string request() const;
     wire::Event event(const char* word) const;
@@ -118,12 +122,13 @@ class Drafts {
   };
 
   /// Gives nothing for one that is not closed.
-  static std::optional<std::uint64_t> size_if_closed(const Draft& draft, Occasion occasion);
+  static std::optional<DraftFile::Look> look_if_closed(const Draft& draft, Occasion occasion);
   static void pass_over(Draft& draft, Occasion occasion, std::vector<std::string>& records);
   template <class Fill>
   std::vector<std::string> take_closed(Occasion occasion, const Numbers& owed, const Fill& fill);
 
   std::vector<Draft> waiting_;
+  std::vector<Draft> spent_;  ///< They stay, as a helper may yet set their mode or ask their size.
   std::forward_list<std::string> paths_;
   std::optional<Step> last_asked_at_;
   std::map<std::string, std::uint64_t> times_asked_;  ///< At that step, by name.

@@ -45,7 +45,7 @@ constexpr Seconds kBetweenTries = 1;
 
 /// Any child of fork() has all drafts that were open as it began, those of other calls too.
 constexpr Seconds kPatienceWithChildren = 10;
-constexpr Seconds kPatienceAtASuperstep = 0.1;  ///< Once for each draft.
+constexpr Seconds kPatienceAtASuperstep = 0.04;  ///< Once for each draft.
 constexpr Seconds kBetweenLooks = 0.02;
 
 [[BELLOWS_OWN_DATA]] std::atomic<DraftStage*> current_stage = nullptr;
@@ -78,13 +78,13 @@ bool can_be_leased(const std::string& path) {
 
 /// A lease is also denied while any fork has the descriptor, and by network file systems. So only a
 /// search can show that the program has it. That takes far longer.
-bool is_held(const std::string& path, bool is_shared, Seconds patience) {
+bool is_held(const std::string& path, bool is_shared) {
   const std::string real = fs::canonical(path);
   if (is_written_here(real)) return true;
-  const Seconds give_up = steady_seconds() + patience;
+  const Seconds give_up = steady_seconds() + kPatienceWithChildren;
   for (; is_shared && !can_be_leased(path) && is_written_elsewhere(real);
        sleep_for(kBetweenLooks)) {
-    if (steady_seconds() >= give_up) return true;
+    if (steady_seconds() > give_up) return true;
   }
   return false;
 }
@@ -142,12 +142,17 @@ class Draft final : public grid::DraftFile {
     // Some libraries make a file, close it, and only then open it to write.
     if (is_shared && !at_last && seen_.st_size == 0) return checked({.state = State::kOpen});
     was_leased_ = can_be_leased(path_);
-    if (!was_leased_ && is_held(path_, is_shared, at_last ? kPatienceWithChildren : patience_)) {
-      if (is_shared) patience_ = 0;
+    if (!was_leased_ && (is_shared && !at_last ? seems_held() : is_held(path_, is_shared)))
       return checked({.state = State::kOpen});
-    }
     if (lstat(path_.c_str(), &seen_) != 0) throw Error("cannot read {}: {}", path_, last_error());
-    return checked({State::kClosed, static_cast<std::uint64_t>(seen_.st_size)});
+    return checked({State::kClosed, static_cast<std::uint64_t>(seen_.st_size), is_shared});
+  }
+
+  void seal() override {
+    const Inside inside;
+    draft_folders::note_handed_in(folder_);
+    if ((was_leased_ && !can_be_leased(path_)) || lstat(path_.c_str(), &seen_) != 0) refuse_again();
+    is_sealed_ = true;
   }
 
   Bytes read() override {
@@ -168,7 +173,10 @@ class Draft final : public grid::DraftFile {
   std::optional<std::string> remove() override {
     if (is_sandboxed()) return std::nullopt;
     const Inside inside;
-    unlink_as_seen();
+    struct stat now{};
+    if (is_sealed_ && lstat(path_.c_str(), &now) == 0 && now.st_size != seen_.st_size)
+      refuse_again();
+    if (unlink(path_.c_str()) != 0 && errno != ENOENT) fail(errno);
     if (const std::vector<fs::path> others = list(); !others.empty())
       return others.front().filename();
     draft_folders::remove(folder_, /*was_abandoned=*/false);
@@ -198,24 +206,21 @@ class Draft final : public grid::DraftFile {
     return {first, end(first)};
   }
 
-  /// A helper may have opened it again since it was found closed, and those bytes would be lost.
-  void unlink_as_seen() const {
-    const int file = was_leased_ && draft_folders::is_shared(folder_)
-                         ? open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)
-                         : -1;
-    const int error = unlink(path_.c_str()) == 0 ? 0 : errno;
-    struct stat now{};
-    const bool has_changed =
-        file >= 0 && (!can_be_leased(file) || fstat(file, &now) != 0 ||
-                      now.st_size != seen_.st_size || now.st_mtim.tv_nsec != seen_.st_mtim.tv_nsec);
-    if (file >= 0) close(file);
-    if (error != 0 && error != ENOENT) fail(error);
-    if (has_changed) {
-      throw grid::breach(fmt::format(
-          "it wrote again to the path for '{}' as that file was handed in: ask for a new path "
-          "each time",
-          name_));
+  /// A search of all processes is too slow for a superstep. A check's fork lets go in a moment.
+  bool seems_held() {
+    if (has_seemed_held_ || is_written_here(fs::canonical(path_))) return true;
+    for (const Seconds end = steady_seconds() + kPatienceAtASuperstep; steady_seconds() < end;
+         sleep_for(kBetweenLooks / 10)) {
+      if (can_be_leased(path_)) return false;
     }
+    return has_seemed_held_ = true;
+  }
+
+  [[noreturn]] void refuse_again() const {
+    throw grid::breach(
+        fmt::format("it wrote again to the path for '{}' as that file was handed in: ask for a new "
+                    "path each time",
+                    name_));
   }
 
   [[noreturn]] void fail(int error) const {
@@ -248,7 +253,8 @@ class Draft final : public grid::DraftFile {
   std::string path_;
   struct stat seen_{};  ///< At the last look.
   bool was_leased_ = false;
-  Seconds patience_ = kPatienceAtASuperstep;
+  bool has_seemed_held_ = false;
+  bool is_sealed_ = false;
   bool is_removed_ = false;
 };
 

@@ -27,6 +27,12 @@ def test_a_helper_may_make_its_file_before_it_opens_it_to_write(home):  # noqa: 
     assert (home / "files/log").read_text() == "helper\n" * 2
 
 
+def test_a_helper_may_set_the_mode_of_what_is_handed_in_but_not_write_it(home):  # noqa: F811
+    assert alone("mode", 2).returncode == 0
+    assert (home / "files/log").read_text() == "helper\n" * 2
+    assert "a new path each time" in alone("reopened", 1).stderr
+
+
 @pytest.mark.parametrize("has_helper_first", [False, True])
 def test_a_replay_may_give_the_work_to_the_other_thread(job, home, has_helper_first):  # noqa: F811
     flag = home / "helper.flag"

@@ -220,6 +220,13 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
     fs::exists("helper.flag") ? run_in_pool(note) : note();
     for (int stage = 1; stage < 200; ++stage) loop.run(phase).allow_export();
   }
+  if (habit == "mode" || habit == "reopened") {
+    const std::string path = loop.append("log");
+    run_in_pool([=] { std::ofstream(path) << "helper\n"; });
+    loop.run(phase);
+    run_in_pool([=] { fs::permissions(path, fs::perms::owner_all); });
+    if (habit == "reopened") run_in_pool([=] { std::fstream(path) << "H"; });
+  }
   if (habit == "twice") {
     const std::string path = loop.append("log");
     run_in_pool([=] { std::ofstream{path}; });

@@ -12,6 +12,7 @@ namespace bellows::grid::loop_tests {
 struct File {
   Bytes bytes;
   bool is_open = true;
+  bool is_shared = false;
 };
 inline std::map<std::string, File> files;
 
@@ -26,7 +27,8 @@ class DraftInMemory final : public DraftFile {
   const std::string& path() const override { return path_; }
   Look look(bool /*at_last*/) override {
     if (!files.contains(path_)) return {};
-    return {files[path_].is_open ? State::kOpen : State::kClosed, files[path_].bytes.size()};
+    return {files[path_].is_open ? State::kOpen : State::kClosed, files[path_].bytes.size(),
+            files[path_].is_shared};
   }
   Bytes read() override { return files.at(path_).bytes; }
   void stage(Step step, wire::Event& record) override { record.set_source(std::to_string(step)); }

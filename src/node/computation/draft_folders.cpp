@@ -36,6 +36,7 @@ struct Folder {
   std::optional<TileId> tile;        ///< Whose kernel has asked for it.
   std::set<std::string> files = {};  ///< By their paths within it.
   std::set<pthread_t> helpers = {};
+  bool is_handed_in = false;
 };
 
 struct Folders {
@@ -92,6 +93,12 @@ void remove(const std::string& folder, bool was_abandoned) {
   if (was_abandoned && entry && !entry.mapped().tile) folders().abandoned.insert(entry.key());
 }
 
+void note_handed_in(const std::string& folder) {
+  const std::lock_guard lock(folders().mutex);
+  const auto found = folders().live.find(last_part(folder));
+  if (found != folders().live.end()) found->second.is_handed_in = true;
+}
+
 void note_helper(std::string_view name) {
   const std::lock_guard lock(folders().mutex);
   has_had_helpers = true;
@@ -145,11 +152,14 @@ bool has_lost(const std::string& name) {
   return !fence::status_of(name) && !is_shared(folder);
 }
 
-void refuse_if_spent(const std::string& name) {
+void refuse_if_spent(const std::string& name, bool may_make) {
   const std::string key = last_part(folder_of(name));
   {
     const std::lock_guard lock(folders().mutex);
-    if (folders().live.contains(key) || folders().abandoned.contains(key)) return;
+    const auto found = folders().live.find(key);
+    const bool is_live = found != folders().live.end();
+    if (is_live ? !found->second.is_handed_in : !may_make || folders().abandoned.contains(key))
+      return;
   }
   fence::refuse(
       fmt::format("the program would write again to the path for '{}', after that file had been "

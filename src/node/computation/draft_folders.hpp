@@ -16,6 +16,8 @@ void add(const std::string& folder);
 /// Its draft is gone. If it `was_abandoned`, as by a rollback, a helper may yet look for it.
 void remove(const std::string& folder, bool was_abandoned);
 bool is_shared(const std::string& folder);
+/// Its draft stays, but may not be written again.
+void note_handed_in(const std::string& folder);
 /// This thread has joined that one, and answers for its drafts from now on.
 void note_join(pthread_t thread);
 
@@ -30,6 +32,7 @@ void note_file(const std::string& name, bool exists);
 /// Whether it ought to be there, and is not: a cleaner of /tmp has taken it.
 bool has_lost(const std::string& name);
 /// Stops the program if that folder's draft has been handed in.
-void refuse_if_spent(const std::string& name);
+/// A call that could not make the file fails by itself once that is gone.
+void refuse_if_spent(const std::string& name, bool may_make);
 
 }  // namespace bellows::node::draft_folders

@@ -332,8 +332,14 @@ int install_listener() {
   code = code + allow;
   const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  return static_cast<int>(
-      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &program));
+  const auto install_with = [&](unsigned long flags) {
+    return static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                    SECCOMP_FILTER_FLAG_NEW_LISTENER | flags, &program));
+  };
+  // From Linux 5.19 on, a signal then interrupts no call while its file is being copied.
+  constexpr unsigned long kWaitsKillably = 1UL << 5;
+  const int listener = install_with(kWaitsKillably);
+  return listener >= 0 ? listener : install_with(0);
 }
 
 void keep_commands_clear_of_filter() {

@@ -172,9 +172,9 @@ bool is_disks_refusal(const fence::Change& change, const std::string& name, long
 void before_change_of_draft(const fence::Change& change, const std::string& name) {
   const bool may_make =
       change.deed == Deed::kOpen ? (change.flags & O_CREAT) != 0 : change.deed != Deed::kRemove;
-  if (may_make && getpid() == state.process) {
-    draft_folders::refuse_if_spent(name);
-    if (draft_folders::has_lost(name)) count_failure(ENOENT);
+  if (change.deed != Deed::kRemove && getpid() == state.process) {
+    draft_folders::refuse_if_spent(name, may_make);
+    if (may_make && draft_folders::has_lost(name)) count_failure(ENOENT);
   }
   if (getpid() != state.process) {
     noted(draft_folders::mark_as_shared(name));

@@ -124,6 +124,16 @@ TEST_F(Door, AHelpersDraftIsHandedInAtTheFirstSuperstepAtWhichItIsClosed) {
   EXPECT_FALSE(job.decision.awaits_drafts);
 }
 
+TEST_F(Door, AHelpersReplacementDoesNotUndoALaterOne) {
+  Drafts drafts;
+  const std::string slow = drafts.open(FileKind::kReplace, "name");
+  write(drafts.open(FileKind::kReplace, "name"), "new");
+  EXPECT_EQ(wire::event_of(drafts.collect(1, 100, Drafts::Occasion::kSuperstep).at(0)).data(),
+            "new");
+  files[slow] = {"old", false, true};
+  EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
+}
+
 TEST_F(Door, TwoRunsTakeTheSameCourseWhateverTheirHelpersPace) {
   Job quick(engine(helped(1)));
   quick.advance();
