@@ -54,7 +54,7 @@ No write to an object faults, and the interpreter may change threads after any i
 | **Do so with those that could write, by their bytecode** | Chosen |
 
 `writers.py` follows the names that a function loads, through the functions that it calls. If they lead only to numbers, tuples, read-only arrays, packages and compiled code, it cannot write, and runs beside others of its kind.
-`options.rate` and `table["rate"]` count as the number that they pick. Anything else that it does not recognise makes it a writer, so a newer Python can only make it more careful. The loop gives up its turn while it waits for a superstep.
+`options.rate` and `table["rate"]` count as the number that they pick. At first a dataclass with defaults and a named tuple did not, which cost an independent tester seven threads of eight. Anything else that it does not recognise makes it a writer, so a newer Python can only make it more careful. The loop gives up its turn while it waits for a superstep.
 
 ## What it costs
 

@@ -4,6 +4,7 @@ It cannot if all that it names is a constant, or another function of that kind. 
 recognise counts as something that the function may change.
 """
 
+import contextlib
 import ctypes
 import dis
 import functools
@@ -59,12 +60,37 @@ def _members_of(value: Any) -> dict[str, Any]:
     return members if type(members) is dict and not issubclass(type(value), type) else {}
 
 
+def _attribute_of(value: Any, key: str) -> Any:
+    """Unknown if code would give it, as for a property or a method."""
+    kind = value if issubclass(type(value), type) else type(value)
+    of_class = next((vars(base)[key] for base in kind.__mro__ if key in vars(base)), _UNKNOWN)
+    if not hasattr(type(of_class), "__get__"):
+        return _members_of(value).get(key, of_class)
+    if kind is not value and type(of_class).__name__ in ("_tuplegetter", "member_descriptor"):
+        with contextlib.suppress(AttributeError):  # The slot is empty.
+            return getattr(of_class, "__get__")(value)
+    return _UNKNOWN
+
+
+def _is_plain_named_tuple(kind: type) -> bool:
+    """It has no method of the program's, and no room for attributes."""
+    return (
+        kind.__bases__ == (tuple,)
+        and kind.__dictoffset__ == 0
+        and not any(
+            state.is_own_function(one) or isinstance(one, property)
+            for name, one in vars(kind).items()
+            if name != "__new__"
+        )
+    )
+
+
 def _follow(name: str, value: Any, rest: list[dis.Instruction]) -> tuple[str, Any]:
     """As far as the instructions only pick parts, as in `options.rate` or `table["rate"]`."""
     if rest and rest[0].opname in ("LOAD_ATTR", "LOAD_METHOD"):
         key = rest[0].argval
-        if not hasattr(type(value), key) and key in (members := _members_of(value)):
-            return _follow(f"{name}.{key}", members[key], rest[1:])
+        if (part := _attribute_of(value, key)) is not _UNKNOWN:
+            return _follow(f"{name}.{key}", part, rest[1:])
     if [one.opname for one in rest[:2]] == ["LOAD_CONST", "BINARY_SUBSCR"] and type(value) is dict:
         if type(key := rest[0].argval) in state.ATOMS:
             return _follow(name, value.get(key), rest[2:])
@@ -118,7 +144,7 @@ def _parts_of(name: str, value: Any) -> list[tuple[str, Any]] | None:
     kind = type(value)
     if kind in state.ATOMS or issubclass(kind, _CONSTANTS):
         return []
-    if kind in (tuple, frozenset, handles.Box):
+    if kind in (tuple, frozenset, handles.Box) or _is_plain_named_tuple(kind):
         return [(name, part) for part in value]
     if kind is functools.partial:
         return [(name, (value.func, *value.args, *value.keywords.values()))]

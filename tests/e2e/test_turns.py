@@ -58,7 +58,7 @@ def script(tmp_path, monkeypatch):
     return [sys.executable, shutil.copy(source, tmp_path / "home")]
 
 
-@pytest.mark.parametrize("way", ["global", "attribute", "alias", "method", "cell"])
+@pytest.mark.parametrize("way", ["global", "attribute", "field", "alias", "method", "cell"])
 def test_a_brief_change_to_a_python_object_reaches_no_other_call(job, script, way):
     job.run(1, [*script, way], threads=4, tile=QUARTER)
     assert job.digest() == digest_alone([*script, way], BELLOWS_TILE=QUARTER)

@@ -1,10 +1,12 @@
 """Kernels that change a rate, and put it back. Usage: borrower.py WAY"""
 
 import argparse
+import dataclasses
 import functools
 import sys
 import threading
 import time
+import typing
 
 import bellows
 import numpy as np
@@ -12,6 +14,23 @@ import numpy as np
 way = sys.argv[1]
 rate, options, table, stack = 1, argparse.Namespace(rate=1), {"rate": 1}, [1]
 timers, has_met = {}, threading.Event()
+
+
+@dataclasses.dataclass
+class Settings:
+    rate: float = 1
+
+
+class Pair(typing.NamedTuple):
+    first: float = 1
+    second: float = 2
+
+
+settings, pair = Settings(), Pair()
+
+
+def set_field(value):
+    settings.rate = value
 
 
 def set_global(value):
@@ -40,6 +59,7 @@ def set_attribute(value):
 put, get = {
     "global": (set_global, lambda: rate),
     "attribute": (set_attribute, lambda: options.rate),
+    "field": (set_field, lambda: settings.rate),
     "alias": (functools.partial(set_through, table), lambda: table["rate"]),
     "method": (functools.partial(stack.__setitem__, 0), lambda: stack[0]),
     "cell": make_cell(),
@@ -66,6 +86,7 @@ def meet(tile):
         has_met.set()
     assert tile.step != 5 or has_met.wait(60)
     tile.write(u)[...] += np.sqrt(options.rate) + table["rate"] + rate
+    tile.write(u)[...] += settings.rate + Settings.rate + pair.first + sum(pair)
 
 
 add = program.phase(updates=u)(meet if way == "meet" else borrow)
