@@ -99,6 +99,10 @@ We also trusted a test's figure of under 66 s. It counted a newcomer whose commi
 A newcomer needs about 16 s to join, be seeded and match. It then waits for a boundary, up to 23 s. If the crash comes first, the next boundary is a whole superstep after the rollback, which is 25 s, and 10 s more if the crash is silent.
 That makes 41 to 64 s, even if every seed is in time. To do better, the first superstep after a rollback must be shorter without the job standing. Newcomers that have matched would have to own tiles in a superstep while those are still crossing. That was not built.
 
+**On 256 machines the changes gained nothing,** in one run each. The last newcomer was at work 179 s after the request, against 144. The owners were still [held to two seeds at once](bugs/one-late-superstep-slowed-a-whole-grow.md).
+In both runs the tail was the coordinator, which sent a third to a half as many seeds as the other owners, and so kept the supersteps long. We suspect the same bound on what kernels may lose, but have not traced it.
+In the second run a newcomer was then set aside as far behind, the last 17 were planned again, and they came behind a save.
+
 All at once, the join and the wire take 40 s beside the halos, and over 50 s beside a save. The boundary comes on top.
 
 The order of an owner's tiles is only a guess in two cases, where the first change gains less or nothing. At rest, border tiles go first. And with several threads, long kernels go by their cost. Only nodes of one thread were measured.
