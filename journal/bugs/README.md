@@ -142,6 +142,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [A stripped program could stall a release for one kernel's time](a-stripped-program-stalls-a-release.md)
 - [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)
 - [After a deep shrink, the first newcomers waited for the last](a-regrow-with-a-crash-is-slow.md)
+- [One late superstep slowed a whole grow](one-late-superstep-slowed-a-whole-grow.md)
 - [`release --any` spared a preemptible coordinator](release-any-spares-a-preemptible-coordinator.md)
 - [Leavers waited for a checkpoint that a later save had made needless](leavers-waited-for-a-needless-checkpoint.md)
 - [One crash made the coordinator segfault in the planner](one-crash-killed-the-planner.md)
@@ -162,6 +163,12 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A move was checked while the loop only read cells](a-move-was-checked-while-the-loop-read-cells.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
+- [A committed drain missed its boundary](a-committed-drain-missed-its-boundary.md)
+- [A costly tile made its leaver late](a-costly-tile-made-its-leaver-late.md)
+- [A leaver with no tiles was killed](a-leaver-with-no-tiles-was-killed.md)
+- [A drain was planned again without its newcomer](a-drain-was-planned-again-without-its-newcomer.md)
+- [Moving copies held up the next save](moving-copies-held-up-the-next-save.md)
+- [Balancing left preemptible nodes idle, or far too full](balancing-misjudged-preemptible-nodes.md)
 - [Spot checks tripled a superstep](spot-checks-tripled-a-superstep.md)
 - [A spot check counted as a tile's cost](a-spot-check-counted-as-a-tiles-cost.md)
 - [A recovery filled preemptible nodes with cheap tiles](a-recovery-filled-preemptible-nodes.md)
