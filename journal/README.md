@@ -132,6 +132,7 @@ The developers, testers and readers whom these pages mention were language model
 - [Making a byte cheap](cheap-bytes.md): the cipher, records, and each pass over memory on a tile's way.
 - [The reclaim's ceiling](the-reclaims-ceiling.md): why cheaper bytes did not make it faster on one machine.
 - [A drain goes first](a-drain-goes-first.md): supersteps wait while it needs the processors, and windows open beside busy kernels.
+- [Every lane at work](every-lane-at-work.md): where a survivor's time goes, and how one source keeps several lanes busy.
 - [Borrowed and discarded fields](borrowed-fields.md): a save's memory, and why 4.3 shares is out of reach.
 - [Sharing a path with other users](neighbours.md): telling their queue from ours, and a share for each purpose.
 - [The pause in a drain](a-drains-pause.md): fresh memory, and what a byte costs.

@@ -10,7 +10,9 @@ But a deep reclaim was measured at 6.4 to 9.9 Gbit/s a node, at which it needs 1
 
 [A drain now goes first](../a-drain-goes-first.md), and takes in 10.9 to 13.5 Gbit/s, pauses included. The simulator is in time on links of 15.5 Gbit/s, and not on 14.5.
 
-**Still open.** In the simulator, at 9.9 Gbit/s, the survivors do not have both copies by the deadline. The leavers then go only if the save is on disk, and [otherwise stay](a-deadline-took-the-second-copy.md).
+[With every lane at work](../every-lane-at-work.md) it takes in 13.9 to 17.9 Gbit/s, which projects to 85 to 110 s. But the simulator takes that for the link's rate and adds its own pauses, and is late even at 16.1.
+
+**Still open.** In the simulator, at 13.9 Gbit/s, which was the worst run of that scene on a quiet machine, the survivors do not have both copies by the deadline. The leavers then go only if the save is on disk, and [otherwise stay](a-deadline-took-the-second-copy.md).
 Measure your rate with `./run bench bulk`, and ask `bellows estimate` how many nodes can go at once.
 
 **Test.** `tests/known/test_kestrel.py`, which is expected to fail.

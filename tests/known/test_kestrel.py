@@ -10,7 +10,7 @@ from harness.known import still_open
 
 @still_open("kestrels-reclaim-is-too-slow.md")
 def test_200_of_256_nodes_go_with_their_save_whole_at_the_measured_rate():
-    story = {"nodes": 64, "tiles": 3200, "state_bytes": 1.5e12, "link_mbit": 9900}
+    story = {"nodes": 64, "tiles": 3200, "state_bytes": 1.5e12, "link_mbit": 13900}
     story["acts"] = [{"release": 50}]
     figures = json.loads(subprocess.check_output(program("bellows-story", json.dumps(story))))
     (act,) = figures["acts"]
