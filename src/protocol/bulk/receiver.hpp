@@ -81,7 +81,7 @@ class Receiver {
   std::size_t more_for_speed() const;
 
   void pull(Queued queued);
-  void grant(std::uint64_t id, Transfer& transfer);
+  void grant(std::uint64_t id, Transfer& transfer, std::uint64_t most);
   void verify(Transfers::iterator transfer);
   /// Returns whether any chunk of that node's was awaited.
   bool pull_again_from(NodeId source);

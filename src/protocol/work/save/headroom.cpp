@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/work/save/tuning.hpp"
+#include "base/knob.hpp"
 
 namespace bellows::protocol {
 
@@ -27,7 +28,7 @@ void Headroom::advance(bool awaits_copies) {
   if (std::exchange(step_, order.cursor().step()) != step_) spent_ = 0;
   if (!is_lacking_ || !(order.save_is_near() || (drains && !must_spill && !awaits_copies))) return;
   const double share = order.release_by() > 0 ? tuning::kMakingRoomInDrain : tuning::kMakingRoom;
-  const bool may_delay =
+  const bool may_delay = !(KNOB("ROOMIDLE", 0) > 0 && drains && (KNOB("ROOMIDLE", 0) > 1 || horizon_of(order) > order.cursor().step() + 1)) &&
       order.save_is_near() && spent_ < threads * share * stall_budget(context_.settings());
   for (; running_ < threads; ++running_) {
     tasks_.run(
