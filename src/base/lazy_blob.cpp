@@ -4,6 +4,7 @@
 #include <new>
 
 #include "base/stream_copy.hpp"
+#include "base/knob.hpp"
 
 namespace bellows {
 
@@ -12,6 +13,21 @@ void LazyBlob::read(char* place) const {
   constexpr std::uint64_t kLeastStreamed = 128 << 10;
   RunningHash hash;
   lender_.read([&](std::string_view part) {
+    if (place != nullptr && size_ >= kLeastStreamed && KNOB("COPY", 0) == 1) {
+      stream_copy(part, place);
+      place += part.size();
+      return hash.add(part);
+    }
+    if (place != nullptr && size_ >= kLeastStreamed && KNOB("COPY", 0) == 2) {
+      hash.add(part);
+      for (std::size_t at = 0; at < part.size(); at += 4096) {
+        const auto some = part.substr(at, 4096);
+        for (std::size_t i = 0; i < 4096; i += 64) __builtin_prefetch(some.data() + 16384 + i, 0, 2);
+        stream_copy(some, place + at);
+      }
+      place += part.size();
+      return;
+    }
     hash.add(part);
     if (place == nullptr) return;
     size_ >= kLeastStreamed ? stream_copy(part, place) : void(part.copy(place, part.size()));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 #include <utility>
+#include "base/knob.hpp"
 
 namespace bellows::net {
 
@@ -37,6 +38,13 @@ void Lanes::send(const wire::Peer& to, wire::Message header, std::vector<Slice> 
 }
 
 void Lanes::take_over(Handover handover) {
+  if (KNOB("SPREAD", 0) > 0) {
+    static std::map<std::pair<NodeId, const LaneThread*>, std::size_t> from;
+    const NodeId peer = handover.peer.id;
+    LaneThread& thread = choose([&](const LaneThread& it) { return from[{peer, &it}] * 1000 + it.incoming_connections(); }, 1);
+    ++from[{peer, &thread}];
+    return thread.take_over(std::move(handover));
+  }
   choose(&LaneThread::incoming_connections, 1).take_over(std::move(handover));
 }
 

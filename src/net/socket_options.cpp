@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "base/clock.hpp"
+#include "base/knob.hpp"
 
 namespace bellows::net {
 namespace {
@@ -112,6 +113,7 @@ bool stays_on_this_machine(int socket) {
 
 void stamp_arrivals(int socket) {
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (KNOB("RCV", 0) > 0) set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, KNOB("RCV", 0) * 1024);
 }
 
 Stamped read_with_age(int socket, std::span<char> room) {

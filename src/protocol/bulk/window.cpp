@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "protocol/bulk/tuning.hpp"
+#include "base/knob.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -25,7 +26,7 @@ std::uint64_t Window::room(std::uint64_t all_windows, double link_bytes_per_s) c
   const double wanted = std::min(static_cast<double>(all_windows) / 3, 4 * bytes_);
   const double chunk =
       std::clamp(wanted, tuning::kMinChunkBytes,
-                 std::max(tuning::kSmallChunkBytes, tuning::kLongestChunk * link_bytes_per_s));
+                 std::max(tuning::kSmallChunkBytes, KNOB("CHUNK", 2) / 1000 * link_bytes_per_s));
   const bool fits = in_flight_ == 0 || static_cast<double>(in_flight_) + chunk / 2 <= bytes_;
   return fits ? static_cast<std::uint64_t>(chunk) : 0;
 }
