@@ -73,4 +73,6 @@ In that run the old save was also taken to be endangered at 91 s, though all see
 - **With several slow links, or a very slow one, the commit comes a superstep later,** at 74 s and not 49. That costs node-seconds, but the second copies take as long anyway.
 - **A survivor whose processor is slow** keeps its share if its link keeps up. With kernels 1.4 times as long, the drain's supersteps stall by 7.8 s, until balancing relieves it.
 - **In a recovery a slow node gets an even share,** and the job waits until it has fetched that.
+- **A crash after the drain's cut is kept leaves a repair in which nobody is helped.** An independent tester of the resizes saw leavers go at their deadline, with the save on disk, in 5 runs of 5 with one link at 35%. Equal links took 57 s.
+  That tester ran 31 deep drains of real processes, 29 of them redealt and 22 with a kill, and 10 streams with a kill. No save was lost, and all 39 digests were right.
 - **If half or more are slow,** nobody is behind.

@@ -11,4 +11,4 @@ Being slower to fetch afresh left 32 late, but not the same ones, and the job st
 To start no copy while a seed is on its way changed nothing in the scripted test: 98 and 114 s, against 97 and 108.
 No answer was wrong, and no save was lost. More notice, or a spare core on each node, should avoid it.
 
-**Test.** `Transfers.ASurvivorThatFallsBehindInADrainsSaveMakesNoLeaverLate`, in `tests/scripted/transfers_test.cpp`, is expected to fail. Its third seed passes, by its timing alone.
+**Test.** `Transfers.ASurvivorThatFallsBehindInADrainsSaveMakesNoLeaverLate`, in `tests/scripted/transfers_test.cpp`, is expected to fail.

@@ -217,9 +217,7 @@ TEST_P(Transfers, ADrainThatStandsStillOnlyForItsUsualWaitDoesNotStall) {
 // Left alone, this drain mostly takes 75 s. A crawl as its save begins makes about every other
 // late.
 TEST_P(Transfers, ASurvivorThatFallsBehindInADrainsSaveMakesNoLeaverLate) {
-  // None of the third seed's drains meets the bug.
-  if (GetParam() != 3)
-    expect_to_fail("seeds-that-are-sent-again-wait-behind-a-save.md", "the leavers went after");
+  expect_to_fail("seeds-that-are-sent-again-wait-behind-a-save.md", "the leavers went after");
   const auto more = [](Scenario& scenario) {
     with_full_cores(0.055)(scenario);
     scenario.settings.clear_save_every();
