@@ -63,10 +63,11 @@ The simulator ran 5,100 seeds of `--deep-drains --slow-links`, in which about 40
 ## A slow processor, and the commit
 
 On 256 machines three survivors needed 28 to 29 s for a superstep, and the middle one 20. Each superstep was held for 27.5 s, so their debts of 1.5 to 3 s were never paid, and the commit came a whole superstep late.
-The hold is the kernels' time, less 2.5%, and 1.7 s. We infer that what a node spends between its kernels took the rest. So the coordinator now watches how far a survivor's end recedes during a long superstep, and counts up to 8% as part of its usual time.
-The simulator's nodes spend nothing between kernels, so only separate machines can show what this gains.
+The hold is the kernels' time, less 2.5%, and 1.7 s. We guessed that what a node spends between its kernels took the rest. So the coordinator watched how far a survivor's end receded during a long superstep, and counted up to 8% as part of its usual time (0f1e9453).
+**That failed, and was taken out.** In the next run on 256 machines two survivors again missed the boundary, and were still 2.3 s behind at the next. Their kernels themselves slowed, from 84 ms to between 115 and 160, as the hypervisor took their cores.
+What is left to try is to let such a debt cross the switch, or to take tiles that it has yet to compute from such a node as soon as it shows. The first is a stall by our own measure. The second must come before the leavers compute on.
 
-In that run the old save was also taken to be endangered at 91 s, though all seeds had come at 46 s. That fetched 7 s of needless copies beside the release. A drain that has its seeds and its own cut no longer raises that alarm.
+In the first run the old save was also taken to be endangered at 91 s, though all seeds had come at 46 s. That fetched 7 s of needless copies beside the release. A drain that has its seeds and its own cut no longer raises that alarm.
 
 ## What is left
 

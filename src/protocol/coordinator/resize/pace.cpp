@@ -121,10 +121,7 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
     if (!resize.wave() || state_.order().release_by() > 0)
       course.lag_s = std::max(course.lag_s, overdue_word(resize, course.issued_at));
     course.issued_at = state_.order().cursor().issued_at();
-    course.first_debts.clear();
   }
-  if (resize.drain() && now >= course.seeded_at)
-    count_waits_between_kernels(resize, course, followers);
   for (const auto& follower : followers) {
     if (follower.is_heard) course.lag_s = std::max(course.lag_s, follower.lag_s);
   }
@@ -145,25 +142,6 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
     warn_unchecked_leavers(state_.order().cursor().layout());
   }
   return course.ruling;
-}
-
-/// A superstep takes a node a few per cent longer than its kernels do. In a long one that is the
-/// whole stall budget, and the slowest node's debt would grow while it seemed to be paid. It shows
-/// as the node's end recedes, and supersteps will take as much longer after the switch.
-void Pace::count_waits_between_kernels(const wire::Resize& drain, Course& course,
-                                       std::vector<Follower>& followers) {
-  for (int i = 0; i < drain.nodes_size(); ++i) {
-    Follower& it = followers[i];
-    if (it.is_newcomer || !it.is_current || it.is_caught_up || !it.this_step ||
-        it.settled_load_s < tuning::kLongStep)
-      continue;
-    const Seconds debt = it.finish_s - it.this_step->now_s;
-    const Seconds first = course.first_debts.try_emplace(drain.nodes(i), debt).first->second;
-    const Seconds waits =
-        std::clamp(debt - first, 0.0, tuning::kMostBetweenKernels * it.this_step->settled_s);
-    it.this_step->now_s += waits;
-    it.this_step->settled_s += waits;
-  }
 }
 
 /// A deadline that is shorter than the job's own is not worth leaving shadows unchecked for.

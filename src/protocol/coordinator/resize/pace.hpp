@@ -51,7 +51,6 @@ class Pace {
     Step step = 0;
     Seconds issued_at = 0;  ///< Of that superstep.
     Seconds lag_s = 0;
-    std::map<NodeId, Seconds> first_debts;  ///< In that superstep, once all had their seeds.
     std::map<std::size_t, bool> suffice;    ///< Whether so many of the best nodes hold the tiles.
   };
   /// What is still owed to the resizes that have been committed, and have yet to switch.
@@ -73,8 +72,6 @@ class Pace {
 
   std::vector<Follower> followers_of(const wire::Resize& resize) const;
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
-  static void count_waits_between_kernels(const wire::Resize& drain, Course& course,
-                                          std::vector<Follower>& followers);
   Conditions conditions_of(const wire::Resize& resize) const;
   void mark_the_needed(const wire::Resize& drain, Course& course,
                        std::vector<Follower>& followers) const;

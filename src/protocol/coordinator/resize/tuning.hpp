@@ -42,9 +42,6 @@ inline constexpr double kMostBytesOnPreemptible = 1.05;
 /// Of a wave's moves: if a drain would take more, it takes the wave's newcomers too.
 inline constexpr double kMostTakenFromWave = 0.25;
 
-/// Of a receiver's kernels' time: the most that is put down to its waits between them.
-inline constexpr double kMostBetweenKernels = 0.08;
-
 /// Machines differ twofold. Beyond this a newcomer is sick, however small its share.
 inline constexpr double kCrawlingSlowdown = 2.5;
 /// Of a superstep: a smaller change is not worth moving tiles for, nor refusing a newcomer for.
