@@ -26,7 +26,7 @@ That needs small variables to be protected too, which used to share their pages 
 
 ## Writes beside frozen memory
 
-A mutex, a count of references and a vouched counter may change, but share their pages with what may not. Those pages were first left open, so a brief change on them passed.
+A mutex, a count of references and a vouched counter on the heap may change, but share their pages with what may not. Those pages were first left open, so a brief change on them passed.
 
 | Option | Why not |
 |---|---|
@@ -54,7 +54,7 @@ No write to an object faults, and the interpreter may change threads after any i
 | **Do so with those that could write, by their bytecode** | Chosen |
 
 `writers.py` follows the names that a function loads, through the functions that it calls. If they lead only to numbers, tuples, read-only arrays, packages and compiled code, it cannot write, and runs beside others of its kind.
-`options.rate` and `table["rate"]` count as the number that they pick. Anything else that it does not recognise makes it a writer, so a newer Python can only make it more careful. The loop gives up its turn while it waits for a superstep.
+`options.rate` and `table["rate"]` count as the number that they pick. At first a dataclass with defaults and a named tuple did not, which cost an independent tester seven threads of eight. Anything else that it does not recognise makes it a writer, so a newer Python can only make it more careful. The loop gives up its turn while it waits for a superstep.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # One late superstep slowed a whole grow
 
-**How it showed.** On 256 machines, 200 newcomers joined 56 nodes whose supersteps took 25 s. For a minute the owners' links were half idle, all alike, while over 100 newcomers waited for seeds.
+**How it showed.** Found in the run on separate machines. On 256 machines, 200 newcomers joined 56 nodes whose supersteps took 25 s. For a minute the owners' links were half idle, all alike, while over 100 newcomers waited for seeds.
 The traces showed exactly two seeds on their way from each owner for 57 to 75% of the time, where twelve are allowed. Each took 0.5 s or more, and needed the wire for 0.15 s.
 
 **Cause.** A superstep that is 0.17 s longer than planned [slows a grow's seeds to two at once](seeds-starved-the-halos-behind-a-short-queue.md), in case they are starving the halos. That lasted until no resize was under way.
@@ -14,4 +14,5 @@ The traces do not say which rule slowed the seeds. The other that can is the one
 
 **Cost.** Behind a short queue, each long superstep of a grow may now be late, and not only the first.
 
-**What the gain is not known for.** The simulated regrow did not change, since two seeds fill a simulated link unless its round trip is long. Paced processes on one machine waited 67 s against 70, in one run each.
+**It did not fill the links.** In a second run on 256 machines, with this fix, the three supersteps after the rollback carried 3.2, 3.6 and 2.9 GB of seeds, against 3.3, 3.8 and 2.6. So this is at most one of their causes.
+The simulated regrow did not change, since two seeds fill a simulated link unless its round trip is long. Paced processes on one machine waited 67 s against 70, in one run each.

@@ -23,7 +23,7 @@ def test_a_change_that_is_put_back_reaches_no_other_call(job, way):
 
 
 def vouch_for_counters(job, command):
-    options = "--unchecked", "calls", "--unchecked", "seconds"
+    options = ["--unchecked", "calls"] if "counter" in command else []
     job.command("create", *options, "--", *command, nodes=1, tile=QUARTER)
 
 
@@ -41,6 +41,11 @@ def test_calls_that_change_only_such_things_run_side_by_side(job, beside):
     assert job.digest()
 
 
+@pytest.mark.parametrize("way, words", [("system", "answer"), ("timer", "")])
+def test_what_cannot_take_a_fault_finds_its_page_open(way, words):
+    assert digest_alone(program("borrower", way, 3), BELLOWS_UNCHECKED=words)
+
+
 def test_a_mutex_guards_one_on_a_page_that_stays_open(job):
     assert_is_exact_on_threads(job, program("borrower", "guarded", 30, "open"))
 
@@ -53,7 +58,7 @@ def script(tmp_path, monkeypatch):
     return [sys.executable, shutil.copy(source, tmp_path / "home")]
 
 
-@pytest.mark.parametrize("way", ["global", "attribute", "alias", "method", "cell"])
+@pytest.mark.parametrize("way", ["global", "attribute", "field", "alias", "method", "cell"])
 def test_a_brief_change_to_a_python_object_reaches_no_other_call(job, script, way):
     job.run(1, [*script, way], threads=4, tile=QUARTER)
     assert job.digest() == digest_alone([*script, way], BELLOWS_TILE=QUARTER)
