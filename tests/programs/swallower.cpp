@@ -195,7 +195,19 @@ void race_with_helpers(auto& loop, const auto& phase) {
   }
 }
 
+/// The flag stands for helpers that are quick. Without it they are never done.
+void run_with_backlog(auto& loop, const auto& phase) {
+  const bool is_quick = fs::exists("helper.flag");
+  loop.run(phase);
+  for (int nth = 0; nth < 1100; ++nth) {
+    const std::string path = loop.append("log");
+    if (is_quick) std::ofstream(path) << nth << '\n';
+  }
+  for (;;) std::ofstream(loop.run(phase).append("steps")) << loop.step() << '\n';
+}
+
 void iterate(const std::string& habit, auto& loop, const auto& phase) {
+  if (habit == "backlog") return run_with_backlog(loop, phase);
   if (habit == "racing") return race_with_helpers(loop, phase);
   if (habit.starts_with("late-")) return run_beside_helper(habit, loop, phase);
   loop.run(phase);
@@ -207,6 +219,13 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
     };
     fs::exists("helper.flag") ? run_in_pool(note) : note();
     for (int stage = 1; stage < 200; ++stage) loop.run(phase).allow_export();
+  }
+  if (habit == "mode" || habit == "reopened") {
+    const std::string path = loop.append("log");
+    run_in_pool([=] { std::ofstream(path) << "helper\n"; });
+    loop.run(phase);
+    run_in_pool([=] { fs::permissions(path, fs::perms::owner_all); });
+    if (habit == "reopened") run_in_pool([=] { std::fstream(path) << "H"; });
   }
   if (habit == "twice") {
     const std::string path = loop.append("log");
