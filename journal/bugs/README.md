@@ -10,6 +10,10 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [Two silent holders that wake after the wait are not used](holders-that-wake-too-late.md).
 
+### A log can get a draft twice, or not at all
+
+- [Beyond 1,024 drafts that wait at once](over-a-thousand-waiting-drafts-go-by-their-supersteps.md).
+
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
@@ -648,6 +652,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [A copy's code after `run()` could destroy the results of an original that had moved far](an-original-that-has-moved-far-is-not-spared.md)
 - [Without hard links, what was added through an open log was lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md)
 - [A log that was cut after its job had finished was not made again](a-finished-jobs-cut-log-was-not-made-again.md)
+- [Handing in a helper's draft at once broke three things](a-helpers-draft-was-taken-too-eagerly.md)
 - [`select` failed on a draft](select-failed-on-a-draft.md)
 - [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)
 - [Kernels on two threads read each other's scratch](kernels-read-each-others-scratch.md)
