@@ -55,7 +55,7 @@ It gave 77% with none killed. With `"link_mbit": 7.5` and `"latency_s": 0.02` it
 ## After: the target is still missed
 
 **No run had both no kill and 70%.** None was made on a quiet machine. The final code ran beside the whole test suite, which took the processors and at times stalled the disk for 20 to 30 s.
-Run A is of a little earlier code, which lacked the fix for [leavers with no tiles](bugs/a-leaver-with-no-tiles-was-killed.md). The script checks no digest.
+Run A is of a little earlier code, which lacked the fix for [leavers with no tiles](bugs/a-leaver-with-no-tiles-was-killed.md). The final runs decided an exposed release 2 s before its deadline, which has since gone back to 1 s. The script checks no digest.
 
 | | 2ff7653a | Run A | Final 1 | Final 2 | Final 3 |
 |---|--:|--:|--:|--:|--:|
@@ -100,7 +100,7 @@ The simulated story of `Stream.OnTightLinksWithSlowNewsNobodyIsKilled` went from
 1. **A costly tile with no newcomer to take it,** 11 to 14%. Its taker needs 6.5 s a superstep until it has sent 35 cheap tiles away. That takes 15 to 55 s, and only one balancing runs at a time. It holds for the first minute, and again after the burst and the crash.
 2. **Slow news,** 8 to 10%, and most kills. One in ten new layouts took over 3.5 s to reach all nodes, also with half of our cores idle. The tree and the ledger's connection share the stable nodes' links, whose queues overflow in a save.
 3. **The crash,** about 9%. Saves take 35 to 60 s, so this is near its limit while all copies go to 16 links.
-4. **Copies that leave late.** A leaver's last copies often take 10 s after its switch. It then goes exposed, 2 s before its deadline, and any hiccup of the disk or the ledger makes it late.
+4. **Copies that leave late.** A leaver's last copies often take 10 s after its switch. It then goes exposed, 1 s before its deadline, and any hiccup of the disk or the ledger makes it late.
 5. **A stop that lets one superstep too many pass.** Twice the job stood still with 7 to 8 s left, committed, and did not switch before the kill. In the one that we traced, a superstep to check the shadows had been let go just as the commit was made.
 
 Without 1 and 2 the scene would be near 80%. None of these has a test.

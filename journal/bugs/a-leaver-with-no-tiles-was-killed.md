@@ -9,9 +9,9 @@
 - The save was written by the job's own notice of 120 s, or if the estimate said that a leaver might be late. With a hopeful estimate that began 0.3 s before the deadline.
 - The release was decided 1 s before the deadline. On full links the ledger, the tree and the exit took 0.2 to 1.9 s.
 
-**Fix.** The writing begins no later than 4 s and two writings before any deadline, and the release is decided 2 s before it.
+**Fix.** The writing begins no later than 4 s and two writings before any deadline.
 
-**Cost.** Copies have a second less to move, so the job is exposed a little more often.
+**What was taken back.** We also decided the release 2 s before the deadline, and the final runs of the stream had that. It was reverted, so the second cause stands.
 
 **What is left.** If the disk stalls, so do the checkpoint and a ledger that shares it. A stall of 20 s killed three such leavers in two runs.
 
