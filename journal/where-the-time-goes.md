@@ -138,7 +138,7 @@ So we were wrong to expect the start to fall with the count of requests, or it m
 **The question.** The last run left three things untraced: why the last survivor was last, what each stall was made of, and what the links did while they were idle. What are they at fbab8264, and which of them can a change of design cure?
 It needs all 256 machines: the slowest of 56 is not the slowest of 6, and only here does each have its own processor and link.
 
-One run at fbab8264, of 23 minutes and 118 core-hours, set up as the last. The digest was that of one undisturbed node. This time each machine also noted, every second, the bytes, queues and round trips of its TCP connections (`ss`) and each thread's time.
+[One run](runs/reclaim-fbab8264.txt) at fbab8264, of 23 minutes and 118 core-hours, set up as the last. The digest was that of one undisturbed node. This time each machine also noted, every second, the bytes, queues and round trips of its TCP connections (`ss`) and each thread's time.
 The notes were copied off once in mid-run, in the first superstep on 56. After the last release the caps were lifted, and the leavers' machines given back.
 
 | Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
@@ -211,3 +211,53 @@ Each superstep in a request that was more than 2 s over its usual time, without 
 
 In each of them one machine ran kernels from start to end. The same happens at rest, and by more. So **of these stalls only the standstill is surely Bellows's, and these machines cannot show a bound of 2 s.**
 A transfer costs the median survivor's kernels at most 1.8 s a superstep. That the job cannot absorb one slow machine is its own weakness, at rest too.
+
+## After the redeal
+
+**The question.** What do [the help for a slow survivor](a-survivor-falls-behind.md), second copies during a restore, and [the changes to a regrow](a-newcomers-supersteps.md) gain on the machines whose traces led to them?
+
+One run of 4616e3d6 with ae0e9817 merged in, of 24 minutes and 125 core-hours, on fresh machines. It had 52 supersteps, in case the grow would use more. The digest was that of one undisturbed node.
+That build also allowed for what a survivor spends between its kernels. This gained nothing here, and was taken out afterwards. Later commits have not run on separate machines.
+
+| Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| **256 nodes join** | 7 | | | **43** | | | | | | None but the server's own node joined in the first 36 s. Not traced |
+| **A superstep on 256** | 4.8 | 6.0 | 7.5 | **7.8** | 69% | 6% | 6% | 0 | 0, 11%, 19% | Slower machines, and their neighbours |
+| **A superstep on 56** | 19.6 | 19.5 | 21.9 | **23.1** | 89% | 9% | 10% | 0 | 0, 1%, 10% | Slower machines: each tile took 18% longer |
+| **200 go:** seeds arrive | 27 | 37 | 43 | 47 | 60% | 84% | 25% | 1% | 2%, 13%, 2% | As many tiles, each 15% slower to come |
+| second copies arrive | 53 | 78 | 84 | 86 | 60% | 67% | 13% | 17% | 2%, 31%, 0 | No tail. The shares are up to 99 s |
+| leavers exit | 53 | 99 | 99 | **99.6** | | | | | | **All waited for the commit,** at 94 s, which again waited for two slow survivors |
+| **200 come in 90 s, and a survivor crashes:** join | 1.3 | 10 | 13 | 17 | | | | | | |
+| seeds arrive | 27 | 56 | 79 | 91 | 20% | 18% | 1% | 0 | 19%, 38%, 26% | As many tiles, each 73% slower to come |
+| at work | 27 | 79 | 96 | **124** | | | | | | Three waves were aborted at 150 s, as one newcomer was "far behind". 17 newcomers were seeded again, beside a save |
+| **200 go, and a survivor crashes at 20 s:** copies arrive | 53 | 102 | 105 | 105 | 37% | 73% | 13% | 1% | 6%, 19%, 2% | No tail. The fault: 21 s of seeds were thrown away |
+| leavers exit | 53 | 99 | 102 | **105** | | | | | | Each waited only for its own copies. None was late |
+
+`status` took 0.08 s, and 1.0 s for the slowest 1%. `layout` took 0.15 and 1.2 s. The estimates were 71 and 59 s. The last checkpoint took 294 s.
+`check.py --timed` found seven breaches: five stalls of 2.1 to 4.4 s, the second recovery, of 49 s, and **a late save with no warning,** in the grow, where two saves were 252 s apart. That last is new, and not traced. The crash had ended the save that was under way, and cost six supersteps.
+
+### Against the aims
+
+Each column is one run, on other machines. Earlier runs of the same story gave 94 to 109 s for the first row, so a difference of a few seconds shows nothing.
+
+| Seconds | Must reach | Aim | fbab8264 | Now | |
+|---|--:|--:|--:|--:|---|
+| 200 of 256 go | 100 | 80 | 101.4 | 99.6 | Met by 0.4 s, which is chance. The aim is missed |
+| The same beside a crash | 120 | 100 | 112 | 105 | Met. The aim is missed |
+| The worst stall in those | 2 | 1 | 7.8 | 9.4 | **Missed** |
+| The grow back | 60 | 45 | 102 | 124 | **Missed, and worse** |
+
+A stall leaves out the superstep that holds a rollback. Beside the crash, that one took 78 s.
+
+**One gain shows in the traces.** From 48 to 63 s of the release with a crash, a survivor's link was in use for 10.4 s, against 4.8 s in the same stretch before. So second copies during the restore are worth about 6 s.
+The false alarm is gone too, but it had not been what the leavers waited for.
+
+### What stands in the way
+
+- **The release: a commit needs every survivor's shadows at one boundary.** Two survivors took 115 to 160 ms a tile where the median took 84, and lost 18 to 30 core-seconds a superstep to the hypervisor. Their seeds had come as early as the others', so the redeal did not help them.
+  They computed without a pause, missed the boundary at 63 s, and at 91 s were still 24 and 14 tiles behind. The links were 44% in use from 72 to 84 s, and 5% from then to 97 s. With a commit at 63 s, the last leaver could have gone at about 90 s.
+- **Below 90 s, the links.** A survivor's link was in use for 66 s, and at best 83% full while second copies came. So 80 s needs fuller links or fewer bytes as well. From the switch to `released` takes another 3 s.
+- **The crash: a cut that is nearly whole is worth nothing.** Its reserves were 85% across, and 108 seeds a survivor were thrown away. The restore then filled only 70 to 75% of the links.
+- **The stalls: one slow processor holds all.** In the worst, of 32.5 s, one survivor ran kernels for 32.1 s and lost 30 core-seconds, while the median one needed 20.7. At rest the worst superstep was 5.3 s over. Only the standstill and the switch, 3.6 s together, are surely Bellows's own, and they alone exceed 2 s.
+- **The grow: the senders' links are still half idle,** 53% in use against 50%, with [2.6 seeds on their way](bugs/one-late-superstep-slowed-a-whole-grow.md) from each. A save had the links for the first 48 s, and the crash threw away both it and the seeds. After that come three supersteps of 20 to 28 s.
+- **The grow's tail is the coordinator,** in both runs. It sent 23 to 33 seeds in 24 s where the median owner sent 63 to 76, with its link mostly a third in use and its own thread a quarter busy. So it still computed 263, 206 and 127 tiles in three supersteps, and made them last 20, 16 and 10 s where the median node needed 5. Why it sends so slowly is not traced.
