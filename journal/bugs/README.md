@@ -59,6 +59,7 @@ Nothing is lost.
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A change that a kernel put back reached other threads](a-change-that-was-put-back-reached-other-threads.md), if its page cannot be protected.
+- [A Python script that runs alone can change what its library in C has allocated](memory-that-still-escapes-the-freeze.md). A job refuses that.
 - [A loop that forks or uses the network can heed a library's state unseen](a-dump-hid-a-librarys-state.md). A dump hid that too.
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
@@ -549,7 +550,8 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The program's variables, inputs and libraries
 
-- [Under Python, what a library in C had allocated escaped the freeze](memory-that-still-escapes-the-freeze.md)
+- [An older replacement could undo a later one](an-older-replacement-undid-a-later-one.md)
+- [The probe refused a correct program by chance](the-probe-read-what-malloc-had-left.md)
 - [With short supersteps, a C++ loop leaked what it held across them](an-open-order-abandons-bodies.md)
 - [A program that only read a pandas table was refused](reading-a-pandas-table-is-refused.md)
 - [Fortran kernels raced for the length of a function's text](kernels-raced-for-the-length-of-a-text.md)

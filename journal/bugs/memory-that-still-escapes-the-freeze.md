@@ -9,7 +9,7 @@
 **Fix.** A job preloads `libbellows.so`, which now has them too. They serve the script's own libraries, and not the interpreter or its packages. A block is frozen if a library's variables lead to it, or the script's do.
 The latter is how most libraries are used: `model = library.create()`. So the walk over the script's objects hands over its pointers of ctypes and cffi, the objects of its own extensions, and each integer that could be an address (`pointers.py`). The refusal has the script's name for it.
 
-A script that runs alone loads the runtime too late for that. It has only one process, so its answer is the right one, and `create` or the job refuses the change. Fortran's arrays are frozen there too, since a descriptor tells its bounds.
+**Still open** for a script that runs alone, which should be stopped too, but loads the runtime too late for that. It has only one process, so its answer is the right one, and `create` or the job refuses the change. Fortran's arrays are frozen there too, since a descriptor tells its bounds.
 
 **What was not done.** Reading the size before a block of the C library's would need no stand-in. But a variable may still point to one that was freed and given to the interpreter.
 A linked program's blocks are frozen even if nothing points to them. That is not done here, since a package may hold an address in any form.
@@ -22,4 +22,4 @@ A linked program's blocks are frozen even if nothing points to them. That is not
 
 **Limits.** [The manual](../../docs/variables.md#what-is-outside-the-freeze) lists what stays outside: a block to which nothing visible points, all blocks if another allocator is preloaded, and what compiled code writes to NumPy arrays beyond the first 256.
 
-**Test.** `test_in_a_job_so_is_any_block_of_its_libraries` in `tests/e2e/test_strays.py`, the one before it and the two after.
+**Test.** `test_in_a_job_so_is_any_block_of_its_libraries` in `tests/e2e/test_strays.py`, and the two after it. `test_so_is_a_block_of_its_library_in_c` runs alone, and is expected to fail.

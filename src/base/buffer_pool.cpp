@@ -77,7 +77,9 @@ BufferPool::~BufferPool() {
 
 std::byte* BufferPool::take(std::size_t size, ProtectionKey key) {
   if (size < kLeastPooled && key == 0) {
-    return static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
+    auto* const block = static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
+    if (clears_small_blocks_) std::fill_n(block, size, std::byte{0});
+    return block;
   }
   std::unique_lock lock(mutex_);
   if (!bins_.contains({size, key})) {

@@ -57,6 +57,8 @@ class BufferPool {
 
   std::uint64_t spare_bytes() const;
   std::uint64_t used_bytes() const;
+  /// For a process with one thread. What malloc leaves in a block depends on that thread's past.
+  void clear_small_blocks() { clears_small_blocks_ = true; }
 
  private:
   struct Slab {
@@ -94,6 +96,7 @@ class BufferPool {
   void free_while(Wanted wanted);
   void note_unbacked(const Block& block, std::vector<Block>& empty_slabs);
 
+  bool clears_small_blocks_ = false;
   mutable std::mutex mutex_;
   std::map<Kind, Bin> bins_;
   std::map<std::byte*, Slab> slabs_;

@@ -108,16 +108,18 @@ std::vector<std::string> Drafts::take_closed(Occasion occasion, const Numbers& o
       continue;
     }
     if (look->is_shared) draft.file->seal();
-    if (draft.is_overtaken && look->is_shared) {
-      pass_over(draft, Occasion::kEnd, records);
-    } else if (!draft.is_handed_in) {
+    if (!draft.is_handed_in) {
       wire::Event record = draft.event(word_for(draft.kind));
       record.set_bytes(look->bytes);
       fill(draft, record);
       records.push_back(wire::as_line(record));
     }
-    for (Draft* const earlier : passed)
-      earlier->is_overtaken |= draft.kind == FileKind::kReplace && earlier->name == draft.name;
+    // The history is told at once, or a replay with a quicker helper would hand the earlier one in.
+    for (Draft* const earlier : passed) {
+      if (draft.kind != FileKind::kReplace || earlier->name != draft.name) continue;
+      pass_over(*earlier, Occasion::kEnd, records);
+      earlier->is_handed_in = earlier->is_overtaken = true;
+    }
     if (look->is_shared) {
       spent_.push_back({draft.kind, draft.name, std::exchange(draft.file, nullptr)});
     } else {
@@ -166,7 +168,8 @@ void Drafts::describe(wire::Trail& trail) const {
 
 void Drafts::catch_up(const wire::Trail::Drafts& earlier) {
   const Numbers owed(earlier.waiting().begin(), earlier.waiting().end());
-  for (Draft& draft : waiting_) draft.is_handed_in = !owed.contains(draft.number);
+  for (Draft& draft : waiting_)
+    draft.is_handed_in = draft.is_overtaken || !owed.contains(draft.number);
 }
 
 std::vector<std::string> Drafts::take_over(const wire::Trail::Drafts& earlier) {
@@ -174,8 +177,9 @@ std::vector<std::string> Drafts::take_over(const wire::Trail::Drafts& earlier) {
   const Numbers logs(earlier.logs().begin(), earlier.logs().end());
   std::vector<std::string> events;
   for (Draft& draft : waiting_) {
-    draft.is_handed_in = draft.kind == FileKind::kAppend && logs.contains(logs_.at(draft.name)) &&
-                         !owed.contains(draft.number);
+    draft.is_handed_in =
+        draft.is_overtaken || (draft.kind == FileKind::kAppend &&
+                               logs.contains(logs_.at(draft.name)) && !owed.contains(draft.number));
     if (draft.has_waited && !draft.is_handed_in)
       events.push_back(wire::as_line(draft.event(wire::kDraftWaits)));
   }

@@ -113,7 +113,7 @@ class Drafts {
     std::optional<Step> asked_at{};  ///< Only the loop's have this, and a number.
     std::uint64_t number = 0;
     bool has_waited = false;
-    bool is_handed_in = false;  ///< By an earlier run.
+    bool is_handed_in = false;  ///< By an earlier run, or it never will be.
     bool is_overtaken = false;  ///< A later replacement of that name has been handed in.
 
     std::string request() const;

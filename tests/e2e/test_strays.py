@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program
+from harness.known import still_open
 from test_hidden_state import REFUSAL, TILE, alone, assert_is_refused_alone, digest_alone
 
 JEMALLOC = Path("/usr/lib/x86_64-linux-gnu/libjemalloc.so.2")
@@ -98,6 +99,14 @@ def test_a_correct_script_runs(job, way):
 
 def test_an_array_of_a_scripts_fortran_library_is_frozen():
     assert_is_refused_alone([*script("fortran"), BIN / "libstray_library.so"], "'depths'")
+
+
+@still_open("memory-that-still-escapes-the-freeze.md")
+def test_so_is_a_block_of_its_library_in_c():
+    run = alone([*script("c"), BIN / "libstray_block.so"])
+    assert run.returncode == 0 or REFUSAL in run.stderr, run.stderr
+    if run.returncode == 0:
+        pytest.fail("the change was not refused")
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@
 #include <cpuid.h>
 #endif
 
+#include "base/buffer_pool.hpp"
 #include "base/clock.hpp"
 #include "base/hash.hpp"
 #include "grid/frames.hpp"
@@ -104,7 +105,9 @@ class LoneTile {
 
   LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells, TileId id)
       : definition_(definition), id_(id) {
-    mallopt(M_PERTURB, 0xff);  // Cells that are left unwritten are then zero on any thread.
+    // Cells that are left unwritten are then zero on any thread. Malloc misses some of its blocks.
+    mallopt(M_PERTURB, 0xff);
+    buffer_pool().clear_small_blocks();
     auto tried = std::make_shared<grid::Definition>(definition);
     if (cells == Cells::kMadeUp)
       tried->starts = {[&](grid::KernelContext& tile) { make_up_cells(definition, tile); }};

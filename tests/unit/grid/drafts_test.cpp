@@ -134,6 +134,18 @@ TEST_F(Door, AHelpersReplacementDoesNotUndoALaterOne) {
   EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
 }
 
+TEST_F(Door, AnEarlierReplacementIsGivenUpAsALaterOneIsHandedIn) {
+  Drafts drafts;
+  const std::string slow = drafts.open(FileKind::kReplace, "name", Drafts::Asking{});
+  write(drafts.open(FileKind::kReplace, "name", Drafts::Asking{}), "new");
+  std::vector<std::string> kinds;
+  for (const auto& line : drafts.collect(1, 100, Drafts::Occasion::kSuperstep))
+    kinds.push_back(wire::event_of(line).event());
+  EXPECT_THAT(kinds, ElementsAre(wire::kDraftWaits, wire::kReplace, wire::kDraftUnused));
+  write(slow, "old");
+  EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
+}
+
 TEST_F(Door, TwoRunsTakeTheSameCourseWhateverTheirHelpersPace) {
   Job quick(engine(helped(1)));
   quick.advance();

@@ -43,6 +43,18 @@ TEST_F(Pool, CopiesThatAreKeptHoldNobodyUpForGood) {
   EXPECT_EQ(pool_.used_bytes(), 3 * kLarge);
 }
 
+TEST(SmallBlocks, AreClearedIfAsked) {
+  constexpr std::size_t kSize = 512;
+  BufferPool pool;
+  pool.clear_small_blocks();
+  for (int round = 0; round < 100; ++round) {
+    std::byte* const block = pool.take(kSize);
+    EXPECT_EQ(std::count(block, block + kSize, std::byte{0}), kSize);
+    std::fill_n(block, kSize, std::byte{1});
+    pool.give_back(block, kSize);
+  }
+}
+
 TEST_F(Pool, ReusesASpareUntilItHasLainIdle) {
   std::byte* block = pool_.take(kBlock);
   pool_.give_back(block, kBlock);
