@@ -48,6 +48,7 @@ Nothing is lost.
 
 - [Every node stages the loop's large files](every-node-stages-the-loops-files.md) if supersteps are short, which can fill the disk. It has no test.
 - [Kernels that each empty one scratch folder can stop the job](emptying-a-shared-scratch-folder-stops-the-job.md). It has no test.
+- [A signal can interrupt a file call of a copied job's code after `run()`](a-signal-interrupts-an-overseen-call.md). It has no test.
 - [A reduction for each member costs the square of their number](per-member-reductions-are-quadratic.md). It has no test.
 - [A long call of the time loop holds up a recovery](a-long-call-of-the-loop-holds-a-recovery.md), on nodes of one thread. It has no test.
 - [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
@@ -107,6 +108,7 @@ Each departs from promise 5, and costs only time.
 Nothing that was reported is lost, but a crash then has more to compute again.
 
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
+- [A late save in a regrow had no warning](a-late-save-in-a-regrow-had-no-warning.md). It has no test.
 - [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
 
 ### A report can mislead
