@@ -51,7 +51,7 @@ class Pace {
     Step step = 0;
     Seconds issued_at = 0;  ///< Of that superstep.
     Seconds lag_s = 0;
-    std::map<std::size_t, bool> suffice;    ///< Whether so many of the best nodes hold the tiles.
+    std::map<std::size_t, bool> suffice;  ///< Whether so many of the best nodes hold the tiles.
   };
   /// What is still owed to the resizes that have been committed, and have yet to switch.
   struct Promise {
